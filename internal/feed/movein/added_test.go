@@ -81,6 +81,29 @@ func TestALaterCopyAddsMetrics(t *testing.T) {
 			s.refused(`lack jobs{account="b"}`)
 			s.shows("jobs", "", strings.Repeat("1", 20)+"???"+strings.Repeat("1", 19))
 		},
+		"twins-that-meet-a-series-a-scrape-apart": func(s *story) {
+			s.KeptAll = true
+			for replica, picture := range []string{"  222222x", "   222222x"} {
+				s.scraped(fmt.Sprintf(`%s,replica="%d"`, node, replica), "111111111111")
+				s.series(fmt.Sprintf(`jobs{account="b",%s,replica="%d"}`, node, replica), picture)
+				s.series(fmt.Sprintf(`other{passing="%d",%s,replica="%[1]d"}`, replica, node), "     1x")
+			}
+			s.copy()
+			s.copy()
+			s.never("jobs", 11, "?")
+		},
+		"more-series-from-some-time-on": func(s *story) {
+			s.KeptAll = true
+			s.scraped(node, "11111111")
+			s.series(`jobs{account="b",`+node+"}", "22222222")
+			s.From = at(5)
+			s.copyOf("jobs")
+			s.From = 0
+			s.copyOf(`jobs{account="a"}`)
+			s.Relay.Series = must(selection.ParseAll([]string{"jobs"}))
+			s.refused(`lack jobs{account="b"}`)
+			s.shows("jobs", "", "??????33")
+		},
 		"more-series-than-a-relay-scraped": func(s *story) {
 			s.KeptAll = true
 			s.relayed(map[string]string{"job": "node"}, "11111111")

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -22,13 +23,17 @@ const (
 	comparedAtOnce = 256
 	// fewestMisses is how many scrapes by another clock must lack a series, since it may be gone for a moment.
 	fewestMisses = 3
+	// longMiss is how many in a row must lack one that others have before and after.
+	longMiss = 16
+	// mostStretches is how many tails a source gets.
+	mostStretches = 16
 	// mostLabels is the archive's limit on those of a target.
 	mostLabels = 64
 )
 
 // shortfall is what a source's saved scrapes lack: series of some metrics, which all have some labels.
 type shortfall struct {
-	model.Span
+	spans   []model.Span
 	example scrape.Series
 	metrics map[string]bool
 	labels  map[string]string
@@ -38,7 +43,7 @@ func (f *shortfall) add(series scrape.Series, span model.Span) {
 	if f.example == "" {
 		f.example, f.metrics, f.labels = series, map[string]bool{}, maps.Collect(series.Labels())
 	}
-	f.Span, f.example, f.metrics[series.Metric()] = hull(f.Span, span), min(f.example, series), true
+	f.spans, f.example, f.metrics[series.Metric()] = model.Union(append(f.spans, span), mostStretches), min(f.example, series), true
 	maps.DeleteFunc(f.labels, func(name, value string) bool { return series.Label(name) != value })
 }
 
@@ -72,9 +77,24 @@ type audit struct {
 	saved, before, after contents
 	// absent has the indexes of the series of before that saved lacks.
 	absent []int
-	// misses has the slots between two of the old archive's scrapes that lack a series of both. seen has all the saved ones.
-	misses map[scrape.Series][]model.Span
-	seen   map[scrape.Series]bool
+	// misses has the scrapes that lack each series, and seen the time from the first that has it to the last.
+	misses map[scrape.Series][]miss
+	seen   map[scrape.Series]model.Span
+	// alike is the time of those that have had the list of saved.
+	alike model.Span
+}
+
+// miss is a saved scrape that lacks a series. If it isExact, the old archive has that at the very time, and otherwise on both sides.
+type miss struct {
+	time    int64
+	isExact bool
+}
+
+func (a *audit) noteSeen() {
+	for _, name := range a.saved.names {
+		a.seen[name] = hull(a.seen[name], a.alike)
+	}
+	a.alike = model.Span{}
 }
 
 func (a *audit) take(t int64, saved scrape.Scrape) {
@@ -83,12 +103,12 @@ func (a *audit) take(t int64, saved scrape.Scrape) {
 	if len(earlier) == 0 || len(later) == 0 {
 		return
 	}
-	before, slot := earlier[len(earlier)-1], model.Span{From: t, To: t + 1}.Whole(int64(a.Period))
-	isNew := a.saved.turnTo(saved.List, a.Target)
-	if isNew {
-		maps.Copy(a.seen, a.saved.has)
+	before, after := earlier[len(earlier)-1], later[0] // of one time, they are the last twin's and the first's
+	if saved.List != a.saved.list {
+		a.noteSeen()
 	}
-	if a.before.turnTo(before.scrape.List, a.Target) || isNew {
+	a.alike = hull(a.alike, model.Span{From: t, To: t + 1})
+	if isNew := a.saved.turnTo(saved.List, a.Target); a.before.turnTo(before.scrape.List, a.Target) || isNew {
 		a.absent = a.absent[:0]
 		for i, name := range a.before.names {
 			if !a.saved.has[name] {
@@ -96,15 +116,48 @@ func (a *audit) take(t int64, saved scrape.Scrape) {
 			}
 		}
 	}
+	if len(a.absent) > 0 {
+		a.after.turnTo(after.scrape.List, a.Target)
+	}
 	for _, i := range a.absent {
-		a.after.turnTo(later[0].scrape.List, a.Target)
-		switch name := a.before.names[i]; {
-		case !scrape.IsKnown(before.scrape.Values[i]): // a VictoriaMetrics drops those
-		case before.time == t:
-			a.shortfall.add(name, slot)
-		case a.after.has[name] && a.saved.counts[name.Metric()] < a.before.counts[name.Metric()]: // or it was only relabelled
-			known := a.misses[name]
-			a.misses[name] = append(known[:min(len(known), fewestMisses-1)], slot)
+		name := a.before.names[i]
+		mayBeRelabelled := before.time != t && a.saved.counts[name.Metric()] >= a.before.counts[name.Metric()]
+		if a.after.has[name] && !mayBeRelabelled && scrape.IsKnown(before.scrape.Values[i]) { // a VictoriaMetrics drops other values
+			a.misses[name] = append(a.misses[name], miss{t, before.time == t})
+		}
+	}
+}
+
+// wasLeftOut tells whether a series' misses are more than those of two scrapers that meet its coming and going at their own turns.
+func (a *audit) wasLeftOut(name scrape.Series) bool {
+	misses, near, elsewhere := a.misses[name], a.seen[name], 0
+	if !near.Empty() {
+		near = model.Span{From: near.From - cadence.Hold(a.interval), To: near.To + cadence.Hold(a.interval)}
+	}
+	for i, m := range misses {
+		if !near.Contains(m.time) {
+			if elsewhere++; m.isExact || elsewhere == fewestMisses {
+				return true
+			}
+		}
+		if i >= longMiss && m.time-misses[i-longMiss].time < (longMiss+1)*a.interval {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *audit) finish() {
+	a.noteSeen()
+	for name, misses := range a.misses {
+		if !a.wasLeftOut(name) {
+			continue
+		}
+		for from, i := 0, 0; i < len(misses); i++ {
+			if i+1 == len(misses) || misses[i+1].time-misses[i].time > longMiss*a.interval {
+				a.shortfall.add(name, model.Span{From: misses[from].time, To: misses[i].time + 1}.Whole(int64(a.Period)))
+				from = i + 1
+			}
 		}
 	}
 }
@@ -112,7 +165,7 @@ func (a *audit) take(t int64, saved scrape.Scrape) {
 // auditSaved notes what the window's saved scrapes of an outlet lack.
 func (w *window) auditSaved(ctx context.Context, o *outlet, eventsIn map[*home][]event) error {
 	for _, h := range o.homes {
-		a := audit{home: h, old: wholeOnes(eventsIn[h]), misses: map[scrape.Series][]model.Span{}, seen: map[scrape.Series]bool{}}
+		a := audit{home: h, old: wholeOnes(eventsIn[h]), misses: map[scrape.Series][]miss{}, seen: map[scrape.Series]model.Span{}}
 		if len(a.old) == 0 {
 			continue
 		}
@@ -132,11 +185,7 @@ func (w *window) auditSaved(ctx context.Context, o *outlet, eventsIn map[*home][
 				}
 			}
 		}
-		for name, slots := range a.misses {
-			if len(slots) == fewestMisses && !a.seen[name] {
-				h.shortfall.add(name, hull(slots[0], slots[fewestMisses-1]))
-			}
-		}
+		a.finish()
 	}
 	return nil
 }
@@ -160,7 +209,7 @@ func (j *job) declareShortfalls(ctx context.Context, machines []*machine) error 
 		for _, member := range m.family() {
 			for _, o := range member.outlets {
 				for _, h := range o.homes {
-					if !h.shortfall.Empty() {
+					if len(h.shortfall.spans) > 0 {
 						m.trouble = append(m.trouble, j.planShortfall(o, h))
 					}
 				}
@@ -196,10 +245,12 @@ func (j *job) planShortfall(o *outlet, h *home) error {
 		rules = append(rules, rule)
 	}
 	for tail.Profile = range slices.Chunk(rules, scrape.MaxRules) {
-		j.addTail(o.machine, lack{f.Span, h.name, h.Stream, tail})
+		for _, span := range f.spans {
+			j.addTail(o.machine, lack{span, h.name, h.Stream, tail})
+		}
 	}
 	target, _ := split(h.name)
-	return fmt.Errorf("the saved scrapes of %s on %s lack %.200s, and take no more series of a metric, so such series are unknown from %s to %s\n"+
+	return fmt.Errorf("the saved scrapes of %s on %s lack %.200s, and take no more series of a metric, so such series are unknown between %s and %s\n"+
 		"  to do without them, void that tail, %s/%s…; to get them, also void that target, and copy the machine under another name with --machine-name",
-		h.name, h.machine, f.example.String(), spell(f.From), spell(f.To), target, leftOutReport)
+		h.name, h.machine, f.example.String(), spell(f.spans[0].From), spell(f.spans[len(f.spans)-1].To), target, leftOutReport)
 }
