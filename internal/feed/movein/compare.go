@@ -14,20 +14,20 @@ import (
 // compared is how many intervals of a source's readings are compared with the old archive, at each end.
 const compared = 16
 
-// checkNotMoved refuses to give a machine a name of its own, if the one with its name at another site has the very readings of the
-// old archive. That is then the same machine, and the archive has yet to hear that it has moved.
+// checkNotMoved refuses to give a machine a name of its own, if the one with its name at another site has readings of the same source in
+// the same time, and none of them shows it to be another. It may have moved. Once it has such a name, only the very same readings say so.
 func (j *job) checkNotMoved(ctx context.Context, m *machine) error {
-	if len(m.listed) > 0 || j.Relay.Names.Alike == naming.Distinct {
+	if j.Relay.Names.Alike == naming.Distinct || j.Relay.Names.Names[m.given] == m.given {
 		return nil
 	}
-	var same, different int
+	var saved, same, different int
 	for _, o := range m.wanted {
 		kin, _ := j.kin(o.of(m), m.elsewhere) // one in another job is another machine's
 		for i := 0; i < len(kin) && o.report == ""; i++ {
 			voided := voidedIn(m.elsewhere, kin[i].name)
 			err := j.compare(ctx, o, kin[i], func(c comparison) {
 				if !containsTime(voided, c.time) {
-					same, different = same+c.same, different+c.different
+					saved, same, different = saved+1, same+c.same, different+c.different
 				}
 			})
 			if err != nil {
@@ -35,15 +35,16 @@ func (j *job) checkNotMoved(ctx context.Context, m *machine) error {
 			}
 		}
 	}
-	if same == 0 || different > 0 {
+	if saved == 0 || different > 0 || same == 0 && len(m.listed) > 0 {
 		return nil
 	}
-	return fmt.Errorf("%s is at the site %s here, with the readings of the old archive, so totals would count it twice: give --site %[2]s for "+
-		"the time before it moved, or first move it with lacuna machines change %[1]s --site %[3]s; if they are two machines, give --alike distinct",
+	return fmt.Errorf("%s is at the site %s here, with readings of that time, so totals could count it twice: give --site %[2]s for "+
+		"the time before it moved, or first move it with lacuna machines change %[1]s --site %[3]s; "+
+		"if they are two machines, give --machine-name %[1]s=%[1]s, or --alike distinct for all such",
 		m.given, m.elsewhere[len(m.elsewhere)-1].Site, j.Site)
 }
 
-// comparison is that of a saved reading with the old archive's of the very same time. It counts the samples that both have.
+// comparison is that of a saved reading with the old archive's of the very same time, if there is one. It counts the samples that both have.
 type comparison struct {
 	time            int64
 	same, different int
@@ -106,12 +107,12 @@ func (j *job) compareIn(ctx context.Context, o *outlet, h *home, span model.Span
 	}
 	for _, source := range held.Sources {
 		for _, run := range source.Runs {
-			for _, e := range wholeOnes(events) {
-				c := comparison{time: e.time}
-				if i := slices.Index(run.Times, e.time); i >= 0 && h.Target != nil {
-					c.countAll(run.Scrapes[i], e.scrape)
-				} else if i >= 0 {
-					c.count(run.Values[i], e.value)
+			for i, t := range run.Times {
+				c := comparison{time: t}
+				if at := slices.IndexFunc(events, func(e event) bool { return e.isWhole() && e.time == t }); at >= 0 && h.Target != nil {
+					c.countAll(run.Scrapes[i], events[at].scrape)
+				} else if at >= 0 {
+					c.count(run.Values[i], events[at].value)
 				}
 				tell(c)
 			}

@@ -113,6 +113,18 @@ var storiesOfTerms = map[string]func(*story){
 		s.Relay.Names.Alike = naming.Distinct
 		s.copy()
 	},
+	"move-beside-a-relay-with-its-own-clock": func(s *story) {
+		s.relayed(map[string]string{"job": "node"}, "1234")
+		s.offset += 7000
+		s.scraped(node, "12345678")
+		machine := s.Site
+		s.Site += "-new"
+		s.refused("lacuna machines change")
+		s.Relay.Names.Names = map[string]string{machine: machine}
+		s.copy()
+		s.Relay.Names.Names = nil
+		s.copy()
+	},
 	"move-with-an-unknown-value-and-fewer-metrics": func(s *story) {
 		s.KeptAll = true
 		s.scraped(node, "1234")
