@@ -58,4 +58,5 @@ Nine bugs, of which four were new: [an addition was a second series](bugs/added-
 The random histories have constant values and ask only for levels, so they cannot see what joins sources into series.
 
 One lead is open. Beside a live relay whose target was relabelled without a link, 2 of 14 copies ended with a conflict at the time of that change: a run's epoch "would overlap another".
-The slot may be listed as a tail though it lies within the relay's epoch. That was not confirmed, and the answers after it were not checked.
+The slot may be listed as a tail though it lies within the relay's epoch. It did not come again in 113 copies beside 30 real relays that took remote write, before, during and after such an outage, with and without `--pass-label`. An empty epoch within a tail does not cause it either.
+A relay that scrapes was not tried.

@@ -226,6 +226,19 @@ func TestOpenACommentWithAnUnknownNameStopsAnImport(t *testing.T) {
 	}
 }
 
+func TestOpenAnImportThatLacksOneRowMayLackTwo(t *testing.T) {
+	h := &history{t: t, archive: nodetest.Start(t, 3).Client()}
+	h.load(rows(0, "12345 789"))
+	answer, err := h.archive.Query(t.Context(), client.Query{Metric: "load", From: begin, To: begin + 8*interval, Over: "sum"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if answer.Missing != 1 {
+		err = fmt.Errorf("up to %d are missing", answer.Missing)
+	}
+	knowntest.Open(t, "up to 2 are", err)
+}
+
 // The names are the last parts of those in the tz database.
 func TestNoPlaceOrAbbreviationIsAPlainWord(t *testing.T) {
 	places, err := os.ReadFile("testdata/zoneplaces.txt")
