@@ -93,7 +93,11 @@ func (j *job) setApart(ctx context.Context, m *machine) error {
 			lead.To = max(lead.To, min(span.To, began))
 		}
 		span = span.Intersect(model.Span{From: began, To: model.Ceil(known, j.period)})
-		if lags, err := j.isLag(ctx, m, span); err != nil {
+		whole := span // the range may begin near the end of a long one
+		if !span.Empty() && span.From <= m.span.From {
+			whole.From = min(span.From, max(m.eraAt(span.From).From, termSpan(m.listed[termAt(m.listed, span.From)]).From, began, m.ever.From))
+		}
+		if lags, err := j.isLag(ctx, m, whole); err != nil {
 			return err
 		} else if !lags {
 			apart = append(apart, span)

@@ -481,6 +481,9 @@ func TestRandomHistoriesOfRealTwins(t *testing.T) {
 	for seed := range *varied {
 		pasts = append(pasts, newVariedPast(-1-*firstSeed-seed))
 	}
+	if *firstSeed == 0 && *varied < 437 { // its range begins just before a term ends that has outdated labels
+		pasts = append(pasts, newVariedPast(-437))
+	}
 	for _, p := range pasts {
 		for twin := range old {
 			p.scrapeInto(&old[twin], twin)
