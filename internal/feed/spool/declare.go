@@ -133,7 +133,8 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err := d.widenTargets(ctx); err != nil {
 		return err
 	}
-	if err := d.declareUncounted(ctx); err != nil {
+	release, err := d.declareUncounted(ctx)
+	if err != nil {
 		return err
 	}
 	if err := d.tellHeard(ctx); err != nil {
@@ -170,6 +171,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		for _, slots := range shared[source.id] {
 			source.voids = append(slices.Clip(source.voids), void{s.nextID, slots})
 		}
+		release(source)
 		d.adopt(source)
 	})
 	return nil

@@ -63,8 +63,9 @@ func (s *Source) owesTail() bool {
 	})
 }
 
-// declareUncounted declares such targets for the copies. One that is refused holds up nothing.
-func (d *declarer) declareUncounted(ctx context.Context) error {
+// declareUncounted declares such targets for the copies. One that is refused holds up nothing. The function that it returns
+// lets a source's scrapes go. That must be as it adopts the listing, or those that a new term takes would be set aside.
+func (d *declarer) declareUncounted(ctx context.Context) (release func(*Source), _ error) {
 	wanted, asked, passes := entries{}, map[*Source][]sighting{}, map[*Source]map[uint64]model.Span{}
 	d.mu.Lock()
 	for i := range d.copies {
@@ -74,11 +75,13 @@ func (d *declarer) declareUncounted(ctx context.Context) error {
 	}
 	d.mu.Unlock()
 	if err := d.submitUncounted(ctx, wanted.inOrder()); err != nil {
-		return err
+		return nil, err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for source, seen := range asked {
+	return func(source *Source) {
+		seen, wasAsked := asked[source]
+		if !wasAsked {
+			return
+		}
 		source.passes, source.lacksTail = passes[source], false
 		if !d.refusedTails[source.Machine] && len(livesOf(d.known[source.Machine], source.Metric)) > 0 {
 			source.unsee(func(s sighting) bool {
@@ -86,11 +89,8 @@ func (d *declarer) declareUncounted(ctx context.Context) error {
 			})
 			d.unsaved[source] = true
 		}
-	}
-	if len(asked) > 0 {
 		d.resweep()
-	}
-	return nil
+	}, nil
 }
 
 func (d *declarer) submitUncounted(ctx context.Context, machines []client.Machine) error {
