@@ -45,7 +45,7 @@ Two failures were the test's. An old archive that has yet to show a label or a m
 
 - **Beside a relay that scraped at other times.** The relay has vouched that nothing was taken for most of the step after its last scrape, and the old archive's next scrape comes after that one's hold. Only a false time or a false pause could fill the slots between.
 - **Labels that changed within a term that has ended.** An addition could take those scrapes, if the outdated target were given a pause. But a relay's backlog may still fill that target, and would count twice. It was not built.
-- **Two additions with different metrics** cannot be one source, and a source is unknown until its first scrape. Two of 260 varied histories ended so, and the other 258 passed.
+- **Two additions with different metrics** cannot be one source, and a source is unknown until its first scrape. Two of 260 varied histories ended so, and the other 258 passed. Of 500 more, five had a hole where an addition begins at the edge of a copy's range, and one [a wrong total](bugs/short-end-of-a-misfit-passes-for-a-turn.md). All of 200 more plain ones passed.
 
 ## Costs
 
