@@ -283,7 +283,7 @@ func (e *entry) mergeStream(at int, metric string) *wire.Error {
 	}
 	if in.Waiting != nil {
 		// It speaks of the time before the backup's origin, or else before this term, whatever the archive has admitted since.
-		if _, later := e.sourceBefore(at, id); !later || origin == nil || *in.Waiting >= *origin {
+		if before, later := e.sourceBefore(at, id); !later || origin == nil || *in.Waiting >= min(*origin, before.End) {
 			e.declareStranded(at, source.Stream, *in.Waiting)
 		}
 		if err := e.declareHistory(id, wire.Stream{Waiting: in.Waiting}); err != nil {

@@ -96,12 +96,32 @@ func timeOf(m *client.Machine) model.Span {
 	return model.Span{From: *cmp.Or(m.Since, new(int64)), To: *cmp.Or(m.End, new(int64(model.Forever)))}
 }
 
+// asAdmitted returns some terms as they are once the readings that wait between them have been admitted.
+func asAdmitted(terms []client.Machine) []client.Machine {
+	terms = slices.Clone(terms)
+	for i := 1; i < len(terms); i++ {
+		for _, s := range terms[i].Streams {
+			terms[i].Since = new(min(waitsFrom(s, timeOf(&terms[i-1]).To), timeOf(&terms[i]).From))
+		}
+	}
+	return terms
+}
+
+// waitsFrom returns when a stream's readings begin to wait after the end of the term before, or Forever.
+func waitsFrom(s client.Stream, ended int64) int64 {
+	if s.Waiting == nil || *s.Waiting <= ended-int64(s.Period) {
+		return model.Forever
+	}
+	return max(*s.Waiting, ended)
+}
+
 // overtaken returns the parts of some remembered terms whose readings would now go to a term that they do not fit. A listed term
 // also takes those that are admitted from the stretch before it. What was declared since the remembered listing stands.
 func (d *declarer) overtaken(was, listed []client.Machine) (parts []client.Machine) {
 	if isDeclaredOtherwise(listed, was) {
 		return d.unsentBefore(&listed[0], was)
 	}
+	was, listed = asAdmitted(was), asAdmitted(listed)
 	among := func(terms []client.Machine, m *client.Machine) bool {
 		from := timeOf(m).From
 		return slices.ContainsFunc(terms, func(other client.Machine) bool {

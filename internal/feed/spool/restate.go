@@ -98,7 +98,11 @@ func (d *declarer) restateWaiting(ctx context.Context, losses map[string]loss) e
 		for _, m := range l.terms {
 			at := slices.IndexFunc(d.known[machine], func(listed client.Machine) bool { return timeOf(&listed).From == timeOf(&m).From })
 			for metric, s := range m.Streams {
-				if at >= 0 && s.Waiting != nil && !isUncounted(metric, s) && d.known[machine][at].Streams[metric].Waiting == nil {
+				if at < 0 || s.Waiting == nil || isUncounted(metric, s) {
+					continue
+				}
+				// Every term lists those that wait before the stream's start, whether or not it has a tail for them.
+				if terms := d.known[machine]; terms[at].Streams[metric].Waiting == nil || at > 0 && *s.Waiting >= *terms[at-1].End {
 					wanted.of(machine, d.known[machine][at].Term).Streams[metric] = client.Stream{Waiting: d.unexpired(s.Waiting)}
 				}
 			}
@@ -157,8 +161,11 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 			beginsApart := was.Since != nil || *cmp.Or(was.History, was.Start) > timeOf(&entry).From
 			if s.Start == nil && beginsApart && !isUncounted(metric, s) && len(livesOf(d.known[machine], metric)) == 0 {
 				s.Start, s.History = was.Start, was.History
-				entry.Streams[metric] = s
 			}
+			if !isUncounted(metric, s) {
+				s.Waiting = d.unexpired(was.Waiting)
+			}
+			entry.Streams[metric] = s
 		}
 		exact = append(exact, entry)
 	}
@@ -246,15 +253,15 @@ func (d *declarer) beginAnew(ctx context.Context, machine string, l loss) error 
 		}
 	}
 	var rest []client.Machine
-	var waiting *int64 // from when the present term's site and labels have held
+	var first int // the term from which the present one's site and labels have held
 	for i := range slices.Backward(l.terms) {
 		switch m := &l.terms[i]; {
 		case m.End == nil || *m.End > d.now:
 			isFirst := !known && (i == 0 || *l.terms[i-1].End <= d.now)
-			rest, waiting = slices.Insert(rest, 0, d.declarationOf(m, isFirst)), m.Since
+			rest, first = slices.Insert(rest, 0, d.declarationOf(m, isFirst)), i
 		case !known: // an older backup may yet bring it
 		case len(rest) > 0 && fits(m, &rest[0]):
-			waiting = m.Since
+			first = i
 		}
 	}
 	if len(rest) == 0 {
@@ -271,8 +278,12 @@ func (d *declarer) beginAnew(ctx context.Context, machine string, l loss) error 
 	}
 	maps.DeleteFunc(present.Streams, func(_ string, s client.Stream) bool { return s.End != nil && *s.End <= d.now })
 	if known && *present.Since <= d.now {
+		since, ended := l.terms[first].Since, cmp.Or(l.amendment(&latest).End, latest.End)
+		if first > 0 {
+			ended = l.terms[first-1].End
+		}
 		for metric, s := range present.Streams {
-			s.Waiting, s.Since = new(min(*waiting, *cmp.Or(s.Since, waiting))), nil
+			s.Waiting, s.Since = new(min(*since, *cmp.Or(s.Since, since), waitsFrom(l.terms[first].Streams[metric], *cmp.Or(ended, since)))), nil
 			present.Streams[metric] = s
 		}
 		present.Since = nil
