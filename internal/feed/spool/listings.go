@@ -67,9 +67,14 @@ func (d *declarer) machines() iter.Seq[string] {
 	return maps.Keys(names)
 }
 
+// listedOverSetback tells whether the listings may be of either of two archives.
+func (d *declarer) listedOverSetback() bool {
+	return d.setbacks != d.state.Setbacks || cmp.Or(d.Spool.archive, d.answering) != d.answering
+}
+
 // rememberListings stores those of some of the copies' machines.
 func (d *declarer) rememberListings(wanted func(machine string) bool) {
-	if d.setbacks != d.state.Setbacks || cmp.Or(d.Spool.archive, d.answering) != d.answering { // they may be of either archive
+	if d.listedOverSetback() {
 		return
 	}
 	size := 0

@@ -250,9 +250,12 @@ func (d *declarer) placeSpells(ctx context.Context, all []*respelling) error {
 	if err == nil {
 		err = d.showWaiting(ctx, all)
 	}
-	if err == nil && asked { // once a spell has ended, only the listing knows of it
+	// Once a spell has ended, only the listing knows of it.
+	if err == nil && (asked || slices.ContainsFunc(all, func(r *respelling) bool { return r.differs && !r.adds })) {
 		d.mu.Lock()
-		d.rememberListings(func(string) bool { return true })
+		if d.rememberListings(func(string) bool { return true }); d.listedOverSetback() {
+			err = errOtherArchive
+		}
 		d.mu.Unlock()
 	}
 	for i := 0; i < len(all) && err == nil; i++ {
