@@ -2,11 +2,14 @@ package agent_test
 
 import (
 	"fmt"
+	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -128,4 +131,50 @@ func TestReadingsCountAtTheSiteWhereTheyWereTaken(t *testing.T) {
 			s.expectAt("troon", "1??")
 		},
 	})
+}
+
+// expectStillOpen waits for all to be sent and admitted. A metric's total at a tick must then have wider bounds than it should.
+func (s *scraper) expectStillOpen(metric string, tick int, right, present [2]float64) {
+	s.Helper()
+	time.Sleep(20 * time.Second)
+	s.admit()
+	time.Sleep(20 * time.Second)
+	var err error
+	if got := (&logged{scraper: s}).bounds(metric, "")[tick]; got != right {
+		err = fmt.Errorf("the bounds are %v", got)
+	}
+	knowntest.Open(s.T, regexp.QuoteMeta(fmt.Sprint(present)), err)
+}
+
+// selectOffline has one tick with each set of selectors, and a link only for the first.
+func (s *scraper) selectOffline(sets ...[]string) {
+	for _, specs := range sets {
+		s.start(specs...)
+		s.scrape("load 1\nfree 2")
+		s.Link.Down.Store(true)
+	}
+	s.Link.Down.Store(false)
+}
+
+func TestOpenAWriteTokensAddedMetricsCountOnlyFromTheirTerm(t *testing.T) {
+	playScrapeStories(t, map[string]func(*scraper){"without a link": func(s *scraper) {
+		s.selectOffline([]string{"load"}, []string{"load", "free,min=0,total_max=9"})
+		s.expectStillOpen("free", 1, [2]float64{2, 2}, [2]float64{0, 9})
+	}})
+}
+
+func TestOpenATargetsLimitThatCameAndWentStaysWide(t *testing.T) {
+	playScrapeStories(t, map[string]func(*scraper){"without a link": func(s *scraper) {
+		narrow := []string{"load,min=0,total_max=9"}
+		s.selectOffline(narrow, []string{"load,min=0,total_max=64"}, narrow)
+		s.scrape("load 1", "load 1", "load 1", "load 1", "")
+		s.expectStillOpen("load", 7, [2]float64{0, 9}, [2]float64{0, 64})
+	}})
+}
+
+func TestOpenReadingsOfAnotherSiteWaitForItsToken(t *testing.T) {
+	playScrapeStories(t, map[string]func(*scraper){"before the first link": func(s *scraper) {
+		s.roam("air", "ayr")
+		s.expectStillOpen("load", 0, [2]float64{1, 1}, [2]float64{math.Inf(-1), math.Inf(1)})
+	}})
 }
