@@ -72,3 +72,18 @@ Five ways were built. [The bug's file](bugs/mark-in-jittered-gap-grows-missing.m
 | `BenchmarkLoneSeries`: `over=avg` of series, which now looks for twins | 16.4, 16.9, 17.3 | 17.9, 18.8, 22.8 |
 | `BenchmarkExpressionsOfSeries`: a sum of rates | 9.1, 8.9, 7.5 | 8.9, 7.6, 8.5 |
 | the same, where every machine got a label | 25.1, 24.3, 22.5 | 29.7, 25.1, 28.2 |
+
+## What the later mends cost
+
+a3e1e79a against f8fd6294, which has the twins by terms, the narrower points of streams beside targets, and the inventory's check of doubles.
+Three runs of each in turn, on 32 cores, in ms. The host was noisy, above all in the first new run and the third old one. No difference stands out from that.
+
+| benchmark | old | new |
+|---|---|---|
+| `LoneSeries/week/jobs` | 7.1, 7.8, 9.0 | 11.6, 6.2, 7.8 |
+| `LoneSeries/over-max/jobs` | 16.3, 13.8, 18.3 | 18.1, 15.9, 16.2 |
+| `LoneSeries/over-offset/jobs` | 24.2, 24.7, 28.4 | 33.4, 29.5, 25.3 |
+| `Accounts/week/jobs` | 85, 97, 98 | 113, 86, 86 |
+| `LargeInventory/declare_one` | 0.38, 0.30, 0.32 | 0.38, 0.33, 0.33 |
+
+None of these has a metric with both streams and targets whose labels change, which now reads samples in place of summaries.
