@@ -43,7 +43,7 @@ type feeder struct {
 	booted int64
 	// token names its write token, if that is not its site's.
 	token string
-	// moved is when it last got another site. A copy can only say that its history was at the present one.
+	// moved is when it last got another site, or a rack before it was heard of. A copy would give those to all its history.
 	moved int64
 	// keepsSince is when its spool last had too little room for saved readings.
 	keepsSince int64

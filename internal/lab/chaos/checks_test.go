@@ -122,6 +122,8 @@ type cell struct {
 	observed, lower, upper  float64
 	stored, missing, inTail int64
 	inventory               uint64
+	// hidesBreach says that a scrape beyond its limits may have been missing. Its arrival corrects those.
+	hidesBreach bool
 }
 
 func cellOf(s *client.Series, i int) cell {
@@ -187,6 +189,7 @@ func (f *federation) checkSeries(q client.Query, inventory uint64, series *clien
 		key := cellKey{describe(q), name, model.Span{From: begin, To: min(begin+int64(q.Step), q.To)}}
 		c := cellOf(series, i)
 		c.inventory = inventory
+		c.hidesBreach = c.missing > 0 && slices.ContainsFunc(g.strands, func(s strand) bool { return s.hidesBreach(key.bucket) })
 		if err := cmp.Or(f.checkTruth(q, g, key.bucket, c), f.checkProgress(key, c)); err != nil {
 			return fmt.Errorf("%w, in %s, group %q (unseen: %v), %s", err, key.question, name, series.Unseen, spell(key.bucket))
 		}
@@ -288,7 +291,7 @@ func (f *federation) checkTruth(q client.Query, g group, bucket model.Span, c ce
 	switch {
 	case len(g.strands) == 0:
 		return nil
-	case c.missing > 0 && slices.ContainsFunc(g.strands, func(s strand) bool { return s.hidesBreach(bucket) }):
+	case c.hidesBreach:
 		return nil
 	case truth.isNone() && !isEmpty && c.missing == 0:
 		return breaks("complete means equal", "there was no such series, and the cell is %+v", c)
@@ -326,7 +329,7 @@ func (f *federation) checkProgress(key cellKey, c cell) error {
 		return breaks("counts never go back", "the cell was %+v, and is %+v", was, c)
 	}
 	rounded := f.upgrading && (c.lower >= was.lower || near(c.lower, was.lower)) && (c.upper <= was.upper || near(c.upper, was.upper))
-	if (c.lower < was.lower || c.upper > was.upper) && !rounded {
+	if (c.lower < was.lower || c.upper > was.upper) && !rounded && (!was.hidesBreach || was.inventory == c.inventory) {
 		return breaks("bounds never move outwards", "the cell was %+v, and is %+v", was, c)
 	}
 	return nil
@@ -490,7 +493,7 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 	}
 	terms := termsByName(listing)
 	for _, m := range f.machines {
-		if m.clone == m {
+		if m.clone == m || len(terms[m.name]) == 0 && !m.known && f.feeder(m.name).isOff() {
 			continue
 		}
 		if len(terms[m.name]) == 0 {

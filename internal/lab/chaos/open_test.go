@@ -14,6 +14,7 @@ import (
 const mostSchedules = 30
 
 // TestOpenFailuresStillShow plays the lists that are known to fail. The first line of each names the promise.
+// A line "# Or:" names another that some schedules break first.
 func TestOpenFailuresStillShow(t *testing.T) {
 	for _, path := range keptLists("testdata/open/*.list") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
@@ -22,12 +23,16 @@ func TestOpenFailuresStillShow(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			o := run(t, readList(t, path))
-			for next := *schedule + 1; o.isSound() && next < *schedule+mostSchedules; next++ {
-				o = runOn(t, readList(t, path), next)
-			}
 			isNamed := func(failure string) bool { return strings.HasPrefix(string(text), "# "+promiseOf(failure)+"\n") }
-			isOther := func(failure string) bool { return !isNamed(failure) && !anySeedMayEndWith(failure) }
+			isOther := func(failure string) bool {
+				return !isNamed(failure) && !anySeedMayEndWith(failure) && !strings.Contains(string(text), "\n# Or: "+promiseOf(failure)+"\n")
+			}
+			var o outcome
+			for next := *schedule; next < *schedule+mostSchedules; next++ {
+				if o = runOn(t, readList(t, path), next); slices.ContainsFunc(o.failures, isNamed) || slices.ContainsFunc(o.failures, isOther) {
+					break
+				}
+			}
 			if !slices.ContainsFunc(o.failures, isNamed) || slices.ContainsFunc(o.failures, isOther) {
 				t.Errorf("it ends with %q. If it is mended, move it to testdata", o)
 			}

@@ -110,7 +110,8 @@ func (f *federation) fallBack(b *backup) {
 			f.changed[m] = true
 			m.loseLabels(b, p)
 			f.loseAcknowledged(p, m, b)
-			if !b.known[m] && p.spoolMade > m.life.From+step {
+			if !b.known[m] && (p.spoolMade > m.life.From+step || p.isOff()) {
+				m.known = m.known && !p.isOff()
 				m.excuse(unclear, forgotten, from(m.life.From))
 			}
 			m.excuseReselections(b.healed - 2*step)

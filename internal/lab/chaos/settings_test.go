@@ -94,6 +94,9 @@ func (p *feeder) hasMoved() bool { return p.token == roaming }
 // relabelled notes a change that a producer makes. If its term begins late, the readings since may wait to be admitted.
 func (f *federation) relabelled(p *feeder, m *machine, name, value string) {
 	m.relabel(name, value).From = p.awaited()
+	if name == "rack" && !m.known {
+		p.moved = now()
+	}
 	m.changes, f.changed[m], f.correcting = append(m.changes, from(p.awaited())), true, true
 }
 
