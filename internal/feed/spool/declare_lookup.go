@@ -33,14 +33,17 @@ func (d *declarer) listOwn(ctx context.Context) (err error) {
 		return err
 	}
 	elsewhere := map[string]bool{} // these may have other terms at other sites
+	d.mu.Lock()
 	for i := range d.copies {
 		source := &d.copies[i]
 		latest, known := d.latest(source.Machine)
+		isAdded := source.term == 0 && d.log.Size(listingKey(source.Machine)) > 0 // to a machine that may have yet to move
 		if latest.End != nil || known && latest.Term > len(d.known[source.Machine]) ||
-			!known && (source.site != d.cfg.Site || source.siteUnknown || source.term > 1) {
+			!known && (source.site != d.cfg.Site || source.siteUnknown || source.term > 1 || isAdded) {
 			elsewhere[source.Machine] = true
 		}
 	}
+	d.mu.Unlock()
 	if len(elsewhere) == 0 {
 		return nil
 	}
