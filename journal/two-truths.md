@@ -11,6 +11,7 @@ The argument ends as soon as any program has been told: each is then an ordinary
 | lost-spool-alone-knew-machine | The same, and its spool is then lost | The machine was installed later | The same |
 | unheard-target-is-not-in-sum | A sender loses a target's first scrapes whole | The target was added later | A list of targets, which remote write does not have. The relay's own `--scrape` has |
 | `TestOpenATargetThatIsAwayPassesForRelabelled` | A second target of one job and instance begins while the first is cut off | The first has got other labels | The first one's backlog |
+| `TestOpenATwinThatIsFirstHeardWithNewLabelsCountsTwice` | One twin is reloaded first, and its earlier scrapes have not come | Two senders scrape two targets | Those earlier scrapes, but the second target is declared by then |
 | lost-first-samples-pass-for-filter | A sender has lost all samples of a job so far, but for `up` and the count | A filter drops them, and the job has no such metric | A whole scrape of that job, after which the time becomes a hole |
 | undeclared-sum-passes-for-series | A stream is a recording rule's sum, and is asked by a label that it lost | It is one series that never had the label | A declaration. To refuse every label that a stream lacks would end `by (gpu)` wherever one machine has no GPU |
 | step-beyond-hold-passes-for-pause | A producer reads less often than the hold that was declared for it | Its machine is off between the readings | The producer stating its hold, as the agent and the relay do |

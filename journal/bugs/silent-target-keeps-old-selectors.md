@@ -6,8 +6,8 @@
 
 **Cause.** New flags reached a target only with its next scrape.
 
-**Fix.** A target that is still silent a hold and 6 seconds after a start is declared anew, as due from the start. A new `--metric` is due if others of its job give it. Doing so at once would have changed every plain restart.
+**Fix.** A target that is still silent a hold and 6 seconds after a start is declared anew, as due from the start. Doing so at once would have changed every plain restart.
 
 **Test.** `TestASilentTargetGetsNewFlags`.
 
-**Open.** Totals lack the target until then. The spool does not keep the job of a machine that has only streams: `TestOpenASilentMachineWithoutATargetGetsNoNewMetric`.
+**Open.** Totals lack the target until then. And a silent machine gets no new source: `TestOpenASilentMachineGetsNoNewSource`. I declared those that others of its job had, and [took that out](retired-target-gets-new-tail.md).

@@ -42,6 +42,13 @@ type assembly struct {
 
 // assembleDue looks at the gatherings that have grown, or whose time has come.
 func (r *request) assembleDue() {
+	for _, g := range r.due {
+		for _, before := range g.of.openIn(g.time-3*g.interval, g.time) {
+			if before.lackedOutlet { // it may have one now, and must go first
+				r.due = append(r.due, before)
+			}
+		}
+	}
 	seen := map[*gathering]bool{}
 	r.due = slices.DeleteFunc(r.due, func(g *gathering) (again bool) {
 		again, seen[g] = seen[g], true

@@ -795,6 +795,51 @@ func TestOpenASenderInNoOrderOfTimeIsHeldUp(t *testing.T) {
 	knowntest.Open(t, "is refused", found)
 }
 
+func TestOpenAnExporterThatIsNeverWholeHoldsUpItsSenderOnce(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1")
+	s.cramp(8192)
+	var waited time.Duration
+	for slot := range 60 {
+		for !s.offer(slices.Concat(s.scrape(s.at(slot), `job="short"`, "other 1", "jobs 1")[1:], s.scrape(s.at(slot), "", "jobs 8"))...) {
+			if waited += 5 * time.Second; waited > 2*mendWithin {
+				t.Fatal("the sender is held up for good")
+			}
+			s.wait(5 * time.Second)
+		}
+		s.Drained()
+		s.wait(time.Second)
+	}
+	var found error
+	if waited > longestStall/2 {
+		found = fmt.Errorf("its sound scrapes were held up for %v", waited)
+	}
+	knowntest.Open(t, "were held up", found)
+}
+
+// A spool in which nothing has waited lacks the time of its stop, as that of an earlier release does.
+func TestOpenScrapesWaitAMinuteBehindVmagentAfterAStart(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1", "jobs")
+	s.trustDelivery()
+	for slot := range 3 {
+		s.send(s.scrape(s.at(slot), "", "jobs 8")...)
+	}
+	s.pass(2 * time.Minute)
+	s.restart("")
+	uncounted := post(s.samples(s.at(3), "", "jobs 8", "up 1")...)
+	uncounted.Header.Set("User-Agent", "vmagent")
+	expectReply(t, s.handler, uncounted, http.StatusNoContent, "")
+	s.pass(30 * time.Second)
+	var found error
+	if s.Drained(); s.stored("target/node", 4)[3] == "-" {
+		found = errors.New("the scrape still waits")
+	}
+	s.pass(3 * time.Minute)
+	s.expect("target/node", slices.Repeat([]string{"jobs{} 8"}, 4)...)
+	knowntest.Open(t, "still waits", found)
+}
+
 func TestSamplesThatWaitForAnAdministratorHoldUpNoOthers(t *testing.T) {
 	t.Parallel()
 	secured, settings := nodetest.Secured(t)
@@ -860,4 +905,18 @@ func TestOpenATargetThatIsAwayPassesForRelabelled(t *testing.T) {
 		err = errors.New("the total lacked one target, which now has a hole")
 	}
 	knowntest.Open(t, "lacked one target", err)
+}
+
+func TestOpenATwinThatIsFirstHeardWithNewLabelsCountsTwice(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "paired", "jobs")
+	for slot := range 4 {
+		s.send(s.scrape(s.at(slot), `replica="a",rack="old"`, "jobs 5")...)
+		s.send(s.scrape(s.at(slot), `replica="b",rack="new"`, "jobs 5")...)
+	}
+	var err error
+	if s.Drained(); s.total("jobs", 1, 2).Series[0].Lower[0] > 5 {
+		err = errors.New("the target counts twice")
+	}
+	knowntest.Open(t, "counts twice", err)
 }

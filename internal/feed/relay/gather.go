@@ -273,11 +273,6 @@ func (r *request) gatherReports(of *instance, in *incoming) {
 		if g := r.gathering(of, given.Timestamp); g != nil {
 			v := r.viewOf(of, labelsOf(in.series), false)
 			v.saw(given.Timestamp, r.interval)
-			for _, before := range of.openIn(g.time-3*r.interval, g.time) {
-				if before.lackedOutlet { // it may get one now, and must go first
-					r.due = append(r.due, before)
-				}
-			}
 			of.noteReport(v, in.series.Metric())
 			if in.series.Metric() == countName {
 				r.noteCounted(of, v, given.Timestamp)

@@ -24,6 +24,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -292,6 +293,9 @@ func (p *passing) counts(s loggedSample, name, value string) (must, may bool) {
 // check compares a total with the log, slot by slot.
 func (p *passing) check(job *passingJob, name, value, over string, isExact bool) error {
 	q := client.Query{Metric: job.name, Over: over, From: p.origin, To: p.origin + p.length - interval, Step: passingSlot}
+	if over == "" {
+		q.Then = "avg"
+	}
 	if name != "" && !slices.ContainsFunc(p.log, func(s loggedSample) bool { return strings.Contains(s.job.target(p.reloadAt(s.time)), name) }) {
 		return nil // a question by a label that no machine has is refused
 	} else if name != "" {
@@ -343,6 +347,11 @@ func (p *passing) awaitTotals(isExact bool) (err error) {
 			return nil
 		}
 	}
+	return p.explain(err)
+}
+
+// explain logs the machine's terms and stand-ins, and returns its argument.
+func (p *passing) explain(err error) error {
 	listing, _ := p.Admin.Machines(p.t.Context(), "") // it only explains
 	for _, m := range listing.Machines {
 		if cmp.Or(m.Labels[spool.StandsForLabel], m.Name) != p.machine {
@@ -390,7 +399,7 @@ func playPassing(t *testing.T, archive feedtest.Secured, n uint64) error {
 	}
 	for range 2 { // a target can resume only once its machine's term has moved back
 		if Admit(t, archive, fmt.Sprintf(`{machine=~"%s(@.*)?"}`, p.machine)) != 0 {
-			return errors.New("the admission has failed")
+			return p.explain(errors.New("the admission has failed"))
 		}
 		p.pass(20 * time.Second)
 	}
@@ -446,6 +455,28 @@ func TestTwoTargetsOfAMachineChangeALabelWithoutAHole(t *testing.T) {
 		p.deliver()
 		p.must(p.awaitTotals(true))
 	})
+}
+
+func TestOpenTwinsThatAreRelabelledApartLeaveAHoleInAStream(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), origin: model.Floor(time.Now().UnixMilli(), interval) - 20*interval}
+	s.flags = func(cfg *Config) { cfg.ReplicaLabels = []string{"replica"} }
+	s.start()
+	for slot := range int64(18) {
+		for twin := range int64(2) {
+			replica := label("replica", fmt.Sprint(twin))
+			if slot == 3+2*twin {
+				s.send(later(-1000, s.series(slot, "s", replica, label("new", "false"))))
+			}
+			s.send(s.series(slot, "1", replica, label("new", fmt.Sprint(slot >= 3+2*twin))))
+		}
+		s.wait(interval * time.Millisecond)
+	}
+	var found error
+	if held := s.held(17); held.Stored < 17 {
+		found = fmt.Errorf("only %d of 17 scrapes count", held.Stored)
+	}
+	knowntest.Open(t, "scrapes count", found)
 }
 
 func TestOpenSomeChangesOfAPassedLabelLeaveAHole(t *testing.T) {

@@ -143,8 +143,9 @@ type Relay struct {
 	summing          []summing
 	selectorsChanged bool
 	// outlets are by machine.
-	outlets   map[string][]*outlet
-	absentees absentees
+	outlets map[string][]*outlet
+	// outdated does not change after the start.
+	outdated []outdated
 	// stamp numbers the looks at gatherings.
 	stamp int64
 	// spentNotes are removed with the next transaction.
@@ -212,7 +213,6 @@ func New(cfg Config) *Relay {
 	}
 	if cfg.Spool != nil {
 		hasSources := false
-		r.absentees = absentees{targets: map[name]*spool.Target{}, hadRule: map[*Rule]bool{}, began: cfg.Now().UnixMilli()}
 		cfg.Spool.Each(func(machine string, source *spool.Source) { hasSources = true; r.resume(machine, source) })
 		r.unreadable = r.loadNotes(hasSources)
 		r.prepareEnrolment(hasSources)
@@ -240,7 +240,6 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 	if k.rule == nil || machine == r.Unnamed {
 		return
 	}
-	r.absentees.hadRule[k.rule] = true
 	r.targets.resume(k, m.ownerTarget)
 	for _, member := range m.former.members {
 		r.targets.resume(k, member.target)
@@ -260,6 +259,7 @@ func (r *Relay) Run(ctx context.Context) {
 	if r.enrols() {
 		background.Go(func() { r.keepEnrolled(ctx) })
 	}
+	background.Go(func() { r.declareSilent(ctx) })
 	for _, e := range r.Exporters {
 		background.Go(func() { r.keepScraping(ctx, e) })
 	}
@@ -434,7 +434,6 @@ func (r *request) store() error {
 		}
 		if r.reviews {
 			r.reviewCensuses()
-			r.declareSilent()
 		}
 		r.takeCensus()
 		r.addProofs()

@@ -1,71 +1,57 @@
 package relay
 
 import (
+	"context"
 	"reflect"
-	"slices"
+	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
-	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
-// New flags reach a target with its next scrape. If its sender is cut off, totals would be complete without the new metrics of
-// its backlog. So the targets that stay silent after a start are declared anew without a scrape.
+// New selectors reach a target with its next scrape. If its sender is cut off, totals would be complete without the new metrics of
+// its backlog. So a target that stays silent after a start is declared anew without a scrape, unless somebody else has fed it since.
 
-// absentees is what the spool had at the start.
-type absentees struct {
-	// targets has those that are not yet known to be declared under the present flags.
-	targets map[name]*spool.Target
-	// hadRule has the rules that had a source.
-	hadRule map[*Rule]bool
-	// began is the start, and next when to look again.
-	began, next int64
+// outdated is an outlet whose source has other selectors or limits than the relay, and the target that those give.
+type outdated struct {
+	machine string
+	*outlet
+	next *spool.Target
 }
 
-// declareSilent makes the metrics due that such targets would have given since the start.
-func (r *request) declareSilent() {
-	a, patience := &r.absentees, cadence.Hold(r.interval)+r.settling()
-	if r.now < max(a.began+patience, a.next) {
-		return
+// noteOutdated takes note of an outlet's source in the spool.
+func (r *Relay) noteOutdated(machine string, o *outlet, source *spool.Source) {
+	old := source.Target()
+	profile := r.selectorsOf(instanceKey{job: o.job, instance: o.instance}).Profile(old.Labels)
+	if len(profile) > 0 && !wasScraped(source) && !reflect.DeepEqual(profile, old.Profile) {
+		o.isSilent, r.outdated = true, append(r.outdated, outdated{machine, o, spool.NewTarget(old.Labels, profile)})
 	}
-	r.undo = append(r.undo, func() { a.next = 0 })
-	a.next = r.now + r.interval
-	for machine, outlets := range r.outlets {
-		isSilent := !slices.ContainsFunc(outlets, func(o *outlet) bool { return !o.isSilent })
-		for _, o := range outlets {
-			if o.isSilent {
-				r.redefine(machine, o, isSilent)
-			}
-			for i := 0; isSilent && i < len(r.Rules); i++ {
-				rule := &r.Rules[i]
-				if !a.hadRule[rule] && r.targets.hasGiven(o.job, rule) && r.tx.Interval(machine, rule.As) == 0 &&
-					selection.MayMatch(rule.Matchers, func(name string) string { return o.labels[name] }) {
-					r.deliveryFor(key{machine, rule}).downSince = a.began
-				}
-			}
+}
+
+// declareSilent returns once all of those have been heard or declared, or ctx has ended.
+func (r *Relay) declareSilent(ctx context.Context) {
+	began, pause := r.Now().UnixMilli(), time.Duration(cadence.Hold(int64(r.Interval))+r.settling())*time.Millisecond
+	for left := r.outdated; len(left) > 0 && sleep.For(ctx, pause) == nil; {
+		if pause = time.Second; r.redefine(ctx, left[0], began) == nil { // the spool logs a lost link
+			left, pause = left[1:], 0
 		}
 	}
 }
 
-// redefine gives an outlet's sources the present selectors. It adds any that it lacks only if its whole machine is silent,
-// or else it may have been retired.
-func (r *request) redefine(machine string, o *outlet, adds bool) {
-	define := func(source string, next *spool.Target) {
-		of := name{machine, source}
-		old, isNew := r.absentees.targets[of], r.tx.Interval(machine, source) == 0
-		if len(next.Profile) > 0 && (old != nil && !reflect.DeepEqual(old.Profile, next.Profile) || isNew && adds && r.sumsOf(next.Profile) == nil) {
-			r.deliveryFor(key{machine, targetRule(source, next)}).downSince = r.absentees.began
-			r.undo = append(r.undo, func() { r.absentees.targets[of] = old })
-		}
-		delete(r.absentees.targets, of)
+// redefine makes an outlet's new metrics due from some time on, if it is still silent.
+func (r *Relay) redefine(ctx context.Context, o outdated, since int64) error {
+	isSilent := func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return o.isSilent
 	}
-	labels := r.sharedLabels(o.labels)
-	profile := r.Series.Profile(labels)
-	if o.declared != nil {
-		labels = o.declared
+	if !isSilent() {
+		return nil
 	}
-	define(o.name, spool.NewTarget(labels, profile))
-	for _, report := range r.Series.Reports() {
-		define(selection.ReportName(o.name, report), spool.NewTarget(o.labels, r.Series.ReportProfile(report, o.labels)))
+	if hasGone, err := r.Spool.IsFedElsewhere(ctx, o.machine, o.name); hasGone || err != nil || !isSilent() {
+		return err
 	}
+	due := &delivery{key: key{o.machine, targetRule(o.name, o.next)}, downSince: since}
+	return (&request{Relay: r, interval: int64(r.Interval), deliveries: []*delivery{due}}).store()
 }

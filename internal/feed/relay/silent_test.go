@@ -9,6 +9,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 	"strings"
@@ -35,6 +36,7 @@ func changeFlagsBesideASilence(t *testing.T, before, after string, earlier int) 
 			}
 		}
 		s.start()
+		go s.handler.declareSilent(t.Context())
 	}
 	scrape := func(n int, values map[string]string) (times []int64) {
 		for range n {
@@ -71,7 +73,7 @@ func changeFlagsBesideASilence(t *testing.T, before, after string, earlier int) 
 func TestASilentTargetGetsNewFlags(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][2]string{
-		"a selector": {"x", "x y"}, "a metric": {"x", "x -y"}, "a limit": {"y,min=0,max=8,max_series=1", "y,min=0,max=64,max_series=1"},
+		"a selector": {"x", "x y"}, "a limit": {"y,min=0,max=8,max_series=1", "y,min=0,max=64,max_series=1"},
 	} {
 		for _, earlier := range []int{0, 35} {
 			t.Run(fmt.Sprint(name, " ", earlier), func(t *testing.T) {
@@ -86,9 +88,26 @@ func TestASilentTargetGetsNewFlags(t *testing.T) {
 	}
 }
 
-func TestOpenASilentMachineWithoutATargetGetsNoNewMetric(t *testing.T) {
+func TestOpenASilentMachineGetsNoNewSource(t *testing.T) {
 	t.Parallel()
 	waittest.InVirtualTime(t, func(t *testing.T) {
-		knowntest.Open(t, "lacks the silent machine", changeFlagsBesideASilence(t, "-x", "-x -y", 0))
+		knowntest.Open(t, "lacks the silent machine", changeFlagsBesideASilence(t, "x", "x -y", 0))
+	})
+}
+
+func TestATargetThatHasGoneToAnotherRelayIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	former, next := newSelector(t, cluster, "moved", "jobs"), newSelector(t, cluster, "moved", "jobs")
+	for i, s := range []selector{former, next} {
+		s.send(s.scrape(former.at(17+i), "", "jobs 1")...)
+		s.Drained()
+	}
+	former.with("jobs", "other")
+	former.must(former.handler.redefine(t.Context(), former.handler.outdated[0], former.at(19)))
+	former.Each(func(_ string, source *spool.Source) {
+		if len(source.Target().Profile) != 1 {
+			t.Errorf("it has the profile %v", source.Target().Profile)
+		}
 	})
 }

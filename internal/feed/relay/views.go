@@ -65,7 +65,7 @@ type outlet struct {
 	last     int64
 	// hasUp says that a sender's up may have given it those labels.
 	hasUp bool
-	// isSilent says that it comes from the spool, and no sender has had it since.
+	// isSilent says that it is outdated, and no sender has had it since the start.
 	isSilent bool
 	// declared has the labels that the spool has for its series, if it has any.
 	declared map[string]string
@@ -425,9 +425,9 @@ func (r *Relay) resumeOutlet(machine string, source *spool.Source) {
 		return
 	}
 	o := r.addOutlet(machine, source.Metric, target.Labels)
-	o.isSilent, r.absentees.targets[name{machine, source.Metric}] = !r.scraped[[2]string{o.job, o.instance}] && !wasScraped(source), target
 	if source.Metric == o.name {
 		o.declared = target.Labels
+		r.noteOutdated(machine, o, source)
 	}
 	if last := loadMemo(source).newest; last > o.last && !r.scraped[[2]string{o.job, o.instance}] {
 		o.job, o.instance, o.last = target.Labels["job"], target.Labels["instance"], last
