@@ -347,9 +347,11 @@ func (d *declarer) concludeSpell(r *respelling, hasTerm bool) {
 	if r.next != nil {
 		until = r.next.from
 	}
-	for i := range terms {
+	for i := range slices.Backward(terms) {
 		if change := d.changeOf(&terms[i], r); timeOf(&terms[i]).To > r.from && change.Site == "" && change.Labels == nil {
 			until = min(until, timeOf(&terms[max(i-1, 0)]).To, timeOf(&terms[i]).From)
+		} else if until != model.Forever && timeOf(&terms[i]).From < until { // this one would take its readings
+			break
 		}
 	}
 	d.mu.Lock()

@@ -128,7 +128,7 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 			}
 		}
 	}
-	turned := slices.ContainsFunc(changed, func(s *Source) bool { return max(s.periodFrom, s.misnumbered.until) > from })
+	turned := slices.ContainsFunc(changed, func(s *Source) bool { return max(s.periodFrom, s.misnumbered.until) > earliest(s.spare.from, from) })
 	earlier, relabelled := s.describedBefore(loser, from)
 	if loser.spare.name != "" && loser.spare.double == double && !loser.spareOutdated && !turned && !relabelled {
 		renamed = loser.spare.name
