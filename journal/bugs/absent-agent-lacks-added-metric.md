@@ -8,4 +8,4 @@
 
 **Fix.** It ends there. The new random test found two more: no tail where a resumed target's scrapes wait, and none for a new target whose first scrapes failed just after a move.
 
-**Test.** `TestEveryTotalHoldsAfterManyChangesWithoutALink`.
+**Test.** `TestAnAddedMetricIsUnknownWhileItsAgentIsStopped`, and seeds 89 and 106 of `TestEveryTotalHoldsAfterManyChangesWithoutALink`. They fail without the fixes.

@@ -8,6 +8,6 @@
 
 **Fix.** The widest is owed until it is declared, and a term then narrows it. Each term and stand-in gets the limits under which its time was scraped.
 
-**Test.** `TestEveryTotalHoldsAfterManyChangesWithoutALink`.
+**Test.** Seeds 11 and 132 of `TestEveryTotalHoldsAfterManyChangesWithoutALink`. The second showed that a move also made a new stream forget from when it owed a limit.
 
 A target's limit that comes and goes without a link stays wide until its flags change again.

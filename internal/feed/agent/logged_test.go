@@ -192,9 +192,12 @@ func (s *scraper) listing() string {
 	return "\nthe whole listing is " + string(text)
 }
 
-func playSeeds(t *testing.T, story func(s *scraper, seed uint64)) {
+func playSeeds(t *testing.T, story func(s *scraper, seed uint64), more ...uint64) {
 	stories := map[string]func(*scraper){}
 	for seed := range *sites {
+		more = append(more, seed)
+	}
+	for _, seed := range more {
 		stories[fmt.Sprint(seed)] = func(s *scraper) { story(s, seed) }
 	}
 	playScrapeStories(t, stories)

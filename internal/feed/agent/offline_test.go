@@ -67,7 +67,25 @@ func TestEveryTotalHoldsAfterManyChangesWithoutALink(t *testing.T) {
 		l.live(0)
 		time.Sleep(10 * time.Second)
 		l.awaitBounds()
-	})
+	}, 11, 38, 89, 106, 132) // each of these has found a bug
+}
+
+func TestAnAddedMetricIsUnknownWhileItsAgentIsStopped(t *testing.T) {
+	playScrapeStories(t, map[string]func(*scraper){"and comes back with another": func(s *scraper) {
+		s.start("load")
+		s.scrape("load 1")
+		s.Link.Down.Store(true)
+		s.start("load", "free")
+		s.scrape("free 2")
+		s.spool.Stop()
+		s.times = append(s.times, s.nextTick())
+		time.Sleep(10 * time.Second)
+		s.start("load", "free", "jobs")
+		s.scrape("free 2")
+		s.Link.Down.Store(false)
+		time.Sleep(30 * time.Second)
+		s.expectTotals("free", "-", "?", "?", "?")
+	}})
 }
 
 // startAt starts the agent at a site.

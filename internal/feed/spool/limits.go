@@ -85,6 +85,15 @@ func (l limit) widened(source *Source, in *life, listed *client.Float, sign int)
 	return new(client.Float(l.value))
 }
 
+// dateLimits fixes the time of those that are owed from the source's first epoch on.
+func (s *Source) dateLimits() {
+	for _, l := range []*limit{&s.least, &s.most} {
+		if l.through == everyTerm {
+			l.from = cmp.Or(l.from, s.first)
+		}
+	}
+}
+
 // settleLimits takes note that a source's limits stand in all terms up to one. If they have narrowed since, that takes a term.
 func (s *Spool) settleLimits(source *Source, term int) {
 	for _, l := range []*limit{&source.least, &source.most} {

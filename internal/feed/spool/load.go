@@ -102,6 +102,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 		s.correctSite(source)
 		moved := source.applied.site != s.cfg.Site
 		if moved { // should it be declared anew, that must not be from a time that it spent at the old site
+			source.dateLimits()
 			source.first = 0
 		}
 		if moved && isImage && source.term != 0 { // what waits is the other machine's, which sends it itself
