@@ -10,4 +10,6 @@
 
 **Test.** `TestReadingsCountAtTheSiteWhereTheyWereTaken`.
 
+Our first version kept that note until a listing succeeded. An outside test gave the refused site a good token but no link, and its readings then counted at the next site. A restart or a lost link now ends the note.
+
 A machine that really was at the refused site, and left before it got a token, looks the same. With a write token, a new one's readings still wait to be admitted.

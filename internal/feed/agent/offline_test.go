@@ -111,6 +111,23 @@ func (s *scraper) roam(sites ...string) {
 	s.scrape("load 9")
 }
 
+// leaveRefusedSite has a tick at a site that is refused, and one there without a link. It then returns, with a token for both.
+func (s *scraper) leaveRefusedSite(restarts bool) {
+	s.startAt("ayr")
+	s.scrape("load 1")
+	s.startAt("troon")
+	s.scrape("load 2")
+	if s.Link.Down.Store(true); restarts {
+		s.startAt("troon")
+	}
+	s.scrape("load 3")
+	s.Writer = s.Admin
+	s.startAt("ayr")
+	s.scrape("load 4")
+	s.expectAt("ayr", "1--4")
+	s.expectAt("troon", "-23-")
+}
+
 func TestReadingsCountAtTheSiteWhereTheyWereTaken(t *testing.T) {
 	playScrapeStories(t, map[string]func(*scraper){
 		"a site that comes and goes before the first link": func(s *scraper) {
@@ -135,6 +152,8 @@ func TestReadingsCountAtTheSiteWhereTheyWereTaken(t *testing.T) {
 			s.admit()
 			s.expectAt("ayr", "123")
 		},
+		"a refused site whose token may have come before a restart":  func(s *scraper) { s.leaveRefusedSite(true) },
+		"a refused site whose token may have come without a restart": func(s *scraper) { s.leaveRefusedSite(false) },
 		"a machine that cannot move": func(s *scraper) {
 			writer := s.Writer
 			s.Writer = s.Admin

@@ -39,6 +39,7 @@ func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, err
 	var times wire.Times
 	asked := time.Now()
 	if err := archive.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
+		s.noteForbiddenSite(ctx, err)
 		return 0, err
 	}
 	answered := time.Now()

@@ -29,7 +29,7 @@ func (d *declarer) list(ctx context.Context) error {
 
 func (d *declarer) listOwn(ctx context.Context) (err error) {
 	d.known, err = d.lookUpCopies(ctx)
-	if d.noteForbiddenSite(err); err != nil {
+	if d.noteForbiddenSite(ctx, err); err != nil {
 		return err
 	}
 	elsewhere := map[string]bool{} // these may have other terms at other sites

@@ -133,6 +133,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 			s.unsettled[source] = true
 		}
 	}
+	s.state.ForbiddenSite = "" // the token may be another
 	if err := s.storeDistrust(changes, copied); err != nil {
 		// Only sending can free a full disk. Without the stamp, the next start distrusts every source too.
 		s.cfg.Log.Error("the spool cannot be written: it sends what it holds, and takes more when it can", "error", err)

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,14 +12,17 @@ import (
 
 // A spool may hold readings from other sites than its own. They must not count at this one, and its token may not be for those.
 
-// noteForbiddenSite learns from the outcome of a listing whether the token is for the spool's site. If not, one of the two is a mistake.
-func (s *Spool) noteForbiddenSite(err error) {
+// noteForbiddenSite learns from the outcome of a request whether the token is refused for the spool's site, so that one of the two is
+// a mistake. Without a link that is not known, since the token may have been replaced.
+func (s *Spool) noteForbiddenSite(ctx context.Context, err error) {
+	site := ""
+	if client.HasCode(err, client.CodeForbidden) && strings.Contains(err.Error(), strconv.Quote(s.cfg.Site)) {
+		site = s.cfg.Site
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil {
-		s.state.ForbiddenSite = ""
-	} else if client.HasCode(err, client.CodeForbidden) && strings.Contains(err.Error(), strconv.Quote(s.cfg.Site)) {
-		s.state.ForbiddenSite = s.cfg.Site
+	if site != s.state.ForbiddenSite && ctx.Err() == nil {
+		s.state.ForbiddenSite = site
 		s.keptTrouble(s.commit(nil, nil))
 	}
 }
