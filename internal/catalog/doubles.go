@@ -38,7 +38,7 @@ func (m *Machine) mayHaveAdditions() bool {
 }
 
 func (s *Catalog) isAddition(in *Stream) bool {
-	return in.Target != nil && wire.AddedTo(s.MetricName(in.Metric)) != ""
+	return in.Target != nil && int(in.Metric) <= len(s.metrics) && wire.AddedTo(s.MetricName(in.Metric)) != ""
 }
 
 // additionsOverlap tells whether two of a term's give a metric at once, beyond the slot in which one closes.
