@@ -11,6 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -51,6 +52,22 @@ func TestAHandoverWithoutALinkLeavesNoHole(t *testing.T) {
 		}
 	}
 	playScrapeStories(t, stories)
+}
+
+func TestAHandoverTogetherWithANewLabelLeavesNoTotalWrong(t *testing.T) {
+	playScrapeStories(t, map[string]func(*scraper){"with a link": func(s *scraper) {
+		for _, specs := range []string{"load jobs", "stream load"} {
+			s.flags = func(cfg *spool.Config) { cfg.Labels = map[string]string{"gpu": specs} }
+			s.feedJobs(specs)
+		}
+		s.scrape("load 1", "load 1")
+		time.Sleep(20 * time.Second)
+		for i, b := range (&logged{scraper: s}).bounds("jobs", "") {
+			if b[0] > 7 || b[1] < 7 {
+				s.Errorf("7 jobs have the bounds %v at tick %d%s", b, i, s.listing())
+			}
+		}
+	}})
 }
 
 func TestAMachineCountsOnceThroughAnyHandovers(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -135,6 +136,7 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 }
 
 // otherChanges returns what else a term that is yet to begin can bring. A new period may put a term off, so that gets its own.
+// So does a handover, whose stream must begin with it.
 func (d *declarer) otherChanges(latest *client.Machine, family []Source) map[string]client.Stream {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -143,7 +145,10 @@ func (d *declarer) otherChanges(latest *client.Machine, family []Source) map[str
 		source := &family[i]
 		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && source.wantedPeriod != 0 {
 			change := source.changeIn(listed, source.applied, d.flagsFor(source, source.wantedPeriod, source.Interval), source.Pace)
-			if change != (client.Stream{}) && change.Period == 0 && (change.Target == nil || !d.mayAbandon(source, latest)) {
+			handsOver := change.Target != nil && slices.ContainsFunc(slices.Collect(maps.Keys(d.limits)), func(metric string) bool {
+				return listings.Answers(listed.Target, metric) && !listings.Answers(change.Target, metric)
+			})
+			if change != (client.Stream{}) && change.Period == 0 && !handsOver {
 				streams[source.Metric] = change
 			}
 		}
