@@ -1,8 +1,11 @@
 package importer
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 )
 
 // expectRead checks that a file gives some rows, or else an error with some text.
@@ -54,12 +57,30 @@ func TestATotalDoesNotBecomeAMachine(t *testing.T) {
 		expectRead(t, with("1706711400,"+name), byHost, oneAndTwo)
 		expectRead(t, with(","+name), byHost, oneAndTwo)
 	}
-	for _, name := range []string{"Rack 3 total", "Total for Ayr", "all", "avg", "Max", "m Max"} {
+	for _, name := range []string{"Rack 3 total", "Total for Ayr", "all", "avg", "Max", "m Max", "AVG-SERVER", "Sum_Node", "total-server"} {
 		expectRead(t, with("1706711400,"+name), byHost, "may be a machine or a total")
 	}
 	for _, name := range []string{"sum-01", "total.example.org", "summit", "max", "cluster", "rack 3", "requests_total", "x-all", "node-avg"} {
 		if got, err := readText(t, with("1706711400,"+name), byHost); err != nil || !strings.Contains(got, name+" 2024") {
 			t.Errorf("the machine %q: got %q, %v", name, got, err)
 		}
+	}
+}
+
+func TestOpenSomeTotalsAndSpacedValuesPassForReadings(t *testing.T) {
+	for want, content := range map[string]string{
+		"GrandTotal 2024": "time,host,v\n1706711400,m,1\n1706711400,GrandTotal,9\n",
+		"Z 234":           "start_time load\n2024-01-31 14:30 1 234\n",
+	} {
+		var o Options
+		if strings.Contains(content, "host") {
+			o.MachineColumns = []string{"host"}
+		}
+		got, err := readText(t, content, o)
+		var found error
+		if err == nil && strings.Contains(got, want) {
+			found = errors.New(got)
+		}
+		knowntest.Open(t, want, found)
 	}
 }

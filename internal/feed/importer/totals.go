@@ -36,10 +36,11 @@ func (t *table) namesTotal(name string) (bool, error) {
 	}
 	hasTotal := slices.ContainsFunc(words, totalWord.MatchString)
 	isLikeHost := !isPhrase && name == strings.ToLower(name) && !strings.Contains(name, "total")
+	isUnderstood, isJoined := hasTotal && !isLikeHost && !slices.ContainsFunc(words, isOther), !isPhrase && len(words) > 1
 	switch {
-	case hasTotal && !isLikeHost && !slices.ContainsFunc(words, isOther):
+	case isUnderstood && (!isJoined || strings.EqualFold(words[len(words)-1], "total")):
 		return true, nil
-	case (isPhrase || len(words) == 1) && (hasTotal || slices.ContainsFunc(words, figureWord.MatchString)):
+	case isUnderstood, !isJoined && (hasTotal || slices.ContainsFunc(words, figureWord.MatchString)):
 		return false, fmt.Errorf("%.60q may be a machine or a total: take such rows out, and if it is a machine import them with --where", name)
 	}
 	if len(t.named) < mostNamed {
