@@ -414,7 +414,7 @@ func TestTotalsByPassedLabelsHoldWhatWasScraped(t *testing.T) {
 	waittest.InVirtualTime(t, func(t *testing.T) {
 		archive := feedtest.StartSecured(t)
 		var senders sync.WaitGroup
-		numbers := []uint64{20, 30, 58, 67, 78, 240, 247, 400, 457, 484} // these have failed
+		numbers := []uint64{20, 30, 58, 67, 78, 240, 247, 400, 457, 484, 1043} // these have failed
 		for n := range *passings {
 			numbers = append(numbers, *firstPassing+n)
 		}
