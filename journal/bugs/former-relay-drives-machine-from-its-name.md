@@ -6,6 +6,6 @@
 
 **Cause.** The target was silent because it had gone to another relay.
 
-**Fix.** The archive is first asked for later readings.
+**Fix.** That mend is undone.
 
-**Test.** `TestATargetThatHasGoneToAnotherRelayIsLeftAlone`.
+**Test.** `TestOpenASilentMachineGetsNoNewFlags` fails if it returns.

@@ -8,4 +8,4 @@
 
 **Fix.** Undone: it adds no source without a sample.
 
-**Test.** `TestOpenASilentMachineGetsNoNewSource` fails if it does.
+**Test.** `TestOpenASilentMachineGetsNoNewFlags` fails if it does.

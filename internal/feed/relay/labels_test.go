@@ -297,6 +297,22 @@ func TestABacklogCountsUnderLabelsThatItsTargetHasNoMore(t *testing.T) {
 	}
 }
 
+// A relay that passes on other labels than before knows as little of their series as one with an earlier release's spool.
+func TestOpenAPassedLabelChangesLateAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	passed := []string{"gpu"}
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = passed }}
+	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 5*interval
+	s.start()
+	s.send(s.series(0, "11", label("gpu", "a")))
+	passed = []string{"gpu", "rack"}
+	s.restart("")
+	s.send(s.series(2, "11", label("gpu", "b")))
+	s.Drained()
+	_, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "load", Match: `{gpu="b"}`, From: s.origin, To: s.origin + 4*interval})
+	knowntest.Open(t, "no source", err)
+}
+
 func TestOpenALevelIsUnknownFromASeamToTheNextSample(t *testing.T) {
 	t.Parallel()
 	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu", "rack"} }}

@@ -45,8 +45,9 @@ type passing struct {
 	selector
 	feedtest.Secured
 	*rand.Rand
-	archive *client.Client
-	length  int64
+	archive       *client.Client
+	length        int64
+	isUndisturbed bool
 	// twin is set for a pair, and says how much later the second sender is reloaded.
 	twin    *int64
 	jobs    []passingJob
@@ -257,6 +258,9 @@ func (p *passing) deliver() {
 			}
 			p.pass(time.Second)
 		}
+		if p.isUndisturbed {
+			continue
+		}
 		switch p.IntN(len(p.unsent)) {
 		case 0:
 			p.t.Log("a restart after", next.at-p.origin)
@@ -429,7 +433,7 @@ func TestTotalsByPassedLabelsHoldWhatWasScraped(t *testing.T) {
 	})
 }
 
-// tell prepares a sender whose jobs all have the passed label gpu. Each step is a number of seconds, and the gpu and the env from then on.
+// tell returns a sender whose jobs all have the passed label gpu. Each step is a number of seconds, and the gpu and the env from then on.
 func tell(t *testing.T, jobs []passingJob, steps ...string) *passing {
 	p := newPassing(t, feedtest.StartSecured(t), 0, true)
 	p.length = 6 * interval
@@ -444,7 +448,7 @@ func tell(t *testing.T, jobs []passingJob, steps ...string) *passing {
 		p.must(err)
 		p.reloads = append(p.reloads, reload{at * 1000, map[string]string{"gpu": gpu, "env": env}, "192.0.2.1", true})
 	}
-	p.prepare()
+	p.isUndisturbed = true
 	return p
 }
 
@@ -452,6 +456,7 @@ func TestTwoTargetsOfAMachineChangeALabelWithoutAHole(t *testing.T) {
 	t.Parallel()
 	waittest.InVirtualTime(t, func(t *testing.T) {
 		p := tell(t, []passingJob{{name: "a", kind: "series", offset: 2000}, {name: "b", kind: "series", offset: 22_000}}, "0 l4 old", "61 l4 new")
+		p.prepare()
 		p.deliver()
 		p.must(p.awaitTotals(true))
 	})
@@ -483,8 +488,21 @@ func TestOpenSomeChangesOfAPassedLabelLeaveAHole(t *testing.T) {
 	t.Parallel()
 	waittest.InVirtualTime(t, func(t *testing.T) {
 		p := tell(t, []passingJob{{name: "a", kind: "stream", offset: 500}, {name: "b", kind: "stream", offset: 3000}}, "0 l4 old", "61 h100 old")
+		p.prepare()
 		p.deliver()
 		p.must(p.awaitTotals(false))
 		knowntest.Open(t, "is incomplete", p.check(&p.jobs[1], "gpu", "h100", "sum", true))
+	})
+}
+
+func TestOpenTwinsThatChangeAPassedLabelApartLeaveAStandIn(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		p := tell(t, []passingJob{{name: "a", kind: "series", offset: 2000}}, "0 l4 old", "61 h100 old")
+		p.twin = new(int64(10_000))
+		p.prepare()
+		p.deliver()
+		p.must(p.awaitTotals(false))
+		knowntest.Open(t, "is incomplete", p.check(&p.jobs[0], "", "", "sum", true))
 	})
 }

@@ -144,8 +144,6 @@ type Relay struct {
 	selectorsChanged bool
 	// outlets are by machine.
 	outlets map[string][]*outlet
-	// outdated does not change after the start.
-	outdated []outdated
 	// stamp numbers the looks at gatherings.
 	stamp int64
 	// spentNotes are removed with the next transaction.
@@ -259,7 +257,6 @@ func (r *Relay) Run(ctx context.Context) {
 	if r.enrols() {
 		background.Go(func() { r.keepEnrolled(ctx) })
 	}
-	background.Go(func() { r.declareSilent(ctx) })
 	for _, e := range r.Exporters {
 		background.Go(func() { r.keepScraping(ctx, e) })
 	}

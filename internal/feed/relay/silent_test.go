@@ -9,16 +9,15 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
-	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 	"strings"
 )
 
-// changeFlagsBesideASilence gives a relay other flags while one of two machines is silent, as it has been for some earlier
-// scrapes. It returns an error unless the bounds of y hold that machine's part, and are exact after its backlog.
+// changeFlagsBesideASilence gives a relay other flags while one of two machines is silent.
+// It returns an error unless the bounds of y hold that machine's part, and are exact after its backlog.
 // A flag is a selector, or a --metric after a dash.
-func changeFlagsBesideASilence(t *testing.T, before, after string, earlier int) error {
+func changeFlagsBesideASilence(t *testing.T, before, after string) error {
 	s := &site{t: t, cluster: nodetest.StartInMemory(t, 3), dir: t.TempDir()}
 	s.link.Via = s.cluster.Transport
 	const step = 2000
@@ -36,7 +35,6 @@ func changeFlagsBesideASilence(t *testing.T, before, after string, earlier int) 
 			}
 		}
 		s.start()
-		go s.handler.declareSilent(t.Context())
 	}
 	scrape := func(n int, values map[string]string) (times []int64) {
 		for range n {
@@ -51,7 +49,6 @@ func changeFlagsBesideASilence(t *testing.T, before, after string, earlier int) 
 	}
 	start(before)
 	scrape(3, map[string]string{"a": "1", "b": "1"})
-	missed := scrape(earlier, map[string]string{"a": "1"})
 	s.Drained()
 	s.Stop()
 	start(after)
@@ -60,7 +57,7 @@ func changeFlagsBesideASilence(t *testing.T, before, after string, earlier int) 
 	if a, err := s.cluster.Client().Query(t.Context(), q); err != nil || a.Series[0].Upper[0] < 51 {
 		return fmt.Errorf("the total lacks the silent machine: %+v, %w", a, err)
 	}
-	for _, at := range append(missed, times...) {
+	for _, at := range times {
 		s.send(selector{s, "b"}.scrape(at, "", "x 1", "y 50")...)
 	}
 	scrape(6, map[string]string{"a": "1", "b": "50"})
@@ -70,44 +67,16 @@ func changeFlagsBesideASilence(t *testing.T, before, after string, earlier int) 
 	return nil
 }
 
-func TestASilentTargetGetsNewFlags(t *testing.T) {
+func TestOpenASilentMachineGetsNoNewFlags(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][2]string{
-		"a selector": {"x", "x y"}, "a limit": {"y,min=0,max=8,max_series=1", "y,min=0,max=64,max_series=1"},
+		"a selector": {"x", "x y"}, "a metric": {"x", "x -y"}, "a limit": {"y,min=0,max=8,max_series=1", "y,min=0,max=64,max_series=1"},
 	} {
-		for _, earlier := range []int{0, 35} {
-			t.Run(fmt.Sprint(name, " ", earlier), func(t *testing.T) {
-				t.Parallel()
-				waittest.InVirtualTime(t, func(t *testing.T) {
-					if err := changeFlagsBesideASilence(t, flags[0], flags[1], earlier); err != nil {
-						t.Error(err)
-					}
-				})
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			waittest.InVirtualTime(t, func(t *testing.T) {
+				knowntest.Open(t, "lacks the silent machine", changeFlagsBesideASilence(t, flags[0], flags[1]))
 			})
-		}
+		})
 	}
-}
-
-func TestOpenASilentMachineGetsNoNewSource(t *testing.T) {
-	t.Parallel()
-	waittest.InVirtualTime(t, func(t *testing.T) {
-		knowntest.Open(t, "lacks the silent machine", changeFlagsBesideASilence(t, "x", "x -y", 0))
-	})
-}
-
-func TestATargetThatHasGoneToAnotherRelayIsLeftAlone(t *testing.T) {
-	t.Parallel()
-	cluster := nodetest.Start(t, 3)
-	former, next := newSelector(t, cluster, "moved", "jobs"), newSelector(t, cluster, "moved", "jobs")
-	for i, s := range []selector{former, next} {
-		s.send(s.scrape(former.at(17+i), "", "jobs 1")...)
-		s.Drained()
-	}
-	former.with("jobs", "other")
-	former.must(former.handler.redefine(t.Context(), former.handler.outdated[0], former.at(19)))
-	former.Each(func(_ string, source *spool.Source) {
-		if len(source.Target().Profile) != 1 {
-			t.Errorf("it has the profile %v", source.Target().Profile)
-		}
-	})
 }

@@ -65,8 +65,6 @@ type outlet struct {
 	last     int64
 	// hasUp says that a sender's up may have given it those labels.
 	hasUp bool
-	// isSilent says that it is outdated, and no sender has had it since the start.
-	isSilent bool
 	// declared has the labels that the spool has for its series, if it has any.
 	declared map[string]string
 }
@@ -218,7 +216,7 @@ func (r *request) place(of *instance, v *view, t int64) bool {
 }
 
 func (r *request) giveOutlet(v *view, o *outlet) {
-	if o.isSilent = false; v.outlet != o {
+	if v.outlet != o {
 		v.outlet = o
 		r.defineTarget(v)
 		clear(v.reports)
@@ -427,7 +425,6 @@ func (r *Relay) resumeOutlet(machine string, source *spool.Source) {
 	o := r.addOutlet(machine, source.Metric, target.Labels)
 	if source.Metric == o.name {
 		o.declared = target.Labels
-		r.noteOutdated(machine, o, source)
 	}
 	if last := loadMemo(source).newest; last > o.last && !r.scraped[[2]string{o.job, o.instance}] {
 		o.job, o.instance, o.last = target.Labels["job"], target.Labels["instance"], last

@@ -1,11 +1,9 @@
 package spool
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
@@ -50,26 +48,4 @@ func (s *Spool) Enrol(ctx context.Context, id string, metrics []string) (first b
 		}
 	}
 	return true, nil
-}
-
-// IsFedElsewhere tells whether a source may have readings in the archive that are later than all of the spool's. It needs
-// [Spool.Forward] to run.
-func (s *Spool) IsFedElsewhere(ctx context.Context, machine, metric string) (bool, error) {
-	select {
-	case <-s.forwarding:
-	case <-ctx.Done():
-		return false, ctx.Err()
-	}
-	s.mu.Lock()
-	source := *cmp.Or(s.byName[name{machine, metric}], new(Source))
-	from := max(source.Next, s.horizon)
-	s.mu.Unlock()
-	answer, err := s.client.Query(ctx, client.Query{
-		Metric: source.Metric, Match: client.MatchMachines(source.Machine), Over: "count", Detail: "summary",
-		From: from, To: max(from, time.Now().UnixMilli()) + client.MaxAhead,
-	})
-	if _, refused := lastingRefusal(err); refused { // as when it has gone to another site
-		return true, nil
-	}
-	return err == nil && answer.Stored > 0, err
 }
