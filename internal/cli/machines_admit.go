@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -148,6 +150,11 @@ func admissions(machines []client.Machine) []client.Machine {
 				entry.Streams[metric] = client.Stream{History: stream.Waiting}
 			}
 			if resumes, ended := listings.ResumesFrom(machines, i, metric); ended != 0 && ended <= *stream.Waiting {
+				for k := i - 1; k >= 0 && machines[k].Name == m.Name; k-- { // it may have ended before its own term began
+					if before := &machines[k]; before.Site != m.Site || !maps.Equal(before.Labels, m.Labels) {
+						resumes = max(resumes, model.Ceil(*cmp.Or(before.End, m.Since), int64(stream.Period)))
+					}
+				}
 				own := entry.Streams[metric]
 				own.Since = new(max(resumes, *stream.Waiting))
 				if entry.Streams[metric] = own; *own.Since >= m.SinceOf(stream) { // the machine had other labels then

@@ -6,6 +6,6 @@
 
 **Cause.** Labels were compared only back to the term in which the stream had ended. But that end can lie before its term, among readings that wait.
 
-**Fix.** All earlier terms are compared, as the archive does.
+**Fix.** The command compares all earlier terms, as the archive does. With that in `ResumesFrom`, which spools use too, one kept list of the seeded world failed.
 
 **Test.** `TestTotalsByPassedLabelsHoldWhatWasScraped`, sender 1043.

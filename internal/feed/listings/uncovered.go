@@ -111,8 +111,6 @@ func ResumesFrom(terms []wire.Machine, at int, name string) (from, ended int64) 
 		if terms[i].Site != term.Site || !maps.Equal(terms[i].Labels, term.Labels) {
 			from = max(from, *cmp.Or(terms[i].End, term.Since))
 		}
-	}
-	for i := at - 1; i >= 0 && terms[i].Name == term.Name; i-- {
 		if before, has := terms[i].Streams[name]; has && before.End != nil {
 			return max(model.Ceil(from, int64(before.Period)), *before.End), *before.End
 		} else if has {
