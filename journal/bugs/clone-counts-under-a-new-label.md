@@ -1,0 +1,11 @@
+# Clone counts under a new label
+
+**Found by** the seeded world, with seed 931587. It fails at a3e1e79a too.
+
+**Showed as.** An agent gets another `--label` while a clone with a copy of its spool feeds its name. A reading of the clone can count under that label.
+
+**Cause.** The agent has met no conflict yet, so it begins a term for the name, and the clone wins that term's first slot.
+
+**Fix.** None has been tried.
+
+**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail.
