@@ -343,6 +343,8 @@ type held struct {
 	times   []int64
 	holes   []model.Span
 	scrapes []storedScrape
+	// counted has those of the times that are not retracted.
+	counted []int64
 }
 
 // readings returns all that the archive has of some sources. A void loses none of that.
@@ -386,8 +388,11 @@ func (f *federation) read(ctx context.Context, node *client.Client, metric, matc
 	}
 	for s, h := range found {
 		slices.Sort(h.times)
+		if len(slices.Compact(slices.Sorted(slices.Values(h.counted)))) < len(h.counted) {
+			return nil, breaks("a reading counts once", "%v has one twice", s)
+		}
 		if len(slices.Compact(slices.Clone(h.times))) < len(h.times) {
-			return nil, breaks("a reading is stored once", "%v has one twice", s)
+			return nil, breaks("a reading is stored once", "%v has a second copy of one, in retracted time", s)
 		}
 		for t := range s.shown {
 			if err := f.checkStays(ctx, s, h, t); err != nil {
@@ -451,12 +456,15 @@ func (f *federation) gather(h *held, s *source, r *client.SourceReadings) error 
 				value, isFalse = run.Values[i], run.Values[i] == falseValue
 				isOwn, isOfClone = value == s.valueAt(t), clone != s && value == clone.valueAt(t)
 			}
+			isRetracted := slices.ContainsFunc(retracted, func(span model.Span) bool { return touch(span, at) })
 			switch {
 			case wasTaken && isOwn:
-				h.times = append(h.times, t)
+				if h.times = append(h.times, t); !isRetracted {
+					h.counted = append(h.counted, t)
+				}
 			case isOfClone:
 			case isFalse && f.isMistaken(s):
-			case slices.ContainsFunc(retracted, func(span model.Span) bool { return touch(span, at) }):
+			case isRetracted:
 			case isFalse:
 				return breaks("a reset stands", "%s of %s has the dropped reading of %s", s.metric, r.Machine, clock(t))
 			default:
