@@ -106,3 +106,28 @@ The three on the world have been mended since:
 | A handover | It excuses a reading only if the term of its time has the metric the other way than the flags of that time. So that ends with the new term. If the flags changed after a backup, it lasts until the archive was lost, as seed 122 needs |
 | A lost void | Only a void counts that was made after a backup to which an archive fell back. Seed 54 showed that this includes an older backup which is restored first |
 | Seeds 54 and 235 | A run reports every postponed failure, and each must be expected. Those of the two seeds must match word for word, with their source and number of readings, but for times of day. An open list may break no other promise than its own and those two |
+
+## A fourth review
+
+`a3e1e79a..0f62ff28`, read by someone who wrote none of the changes. The verdicts come from reading; the tests were not run. Cases that were only added are left out.
+
+| test | change | verdict |
+|---|---|---|
+| World: `# Or:` in an open list | A schedule of `false-readings-cost-a-pause` that stores a reading twice is passed over | **WEAKER**. No known issue tells of that breach. Fix it or give it a list and an entry of its own, and match the whole failure |
+| World: `copyHistory` | Begins at the relay's last move | **WEAKER**. `copy-after-a-move-counts-at-the-new-site` has lost its trigger. Copy all time if the archive knows the machine |
+| World: `endClones` | Waits 40 s after a full quota | **WEAKER**. No clone ends while it is still refused. Play that too, with a vouch |
+| World: `checkProgress` | Bounds may widen where a scrape beyond its limits was missing | **WEAKER**, slightly. Any change of the inventory allows it. Demand that the scrape has come or its limits have changed |
+| World: `groupAmong` | A level may begin with a target that has no rack or zone | **WEAKER**, slightly. Either beginning passes. Demand the earlier where it is sure |
+| World: `fallBack`, `checkExact` | Excuse a machine that is off and in no backup | **WEAKER**, slightly. The excuse stays if it returns with its spool. Drop it then |
+| `TestWhereAPassedLabelsTermBegins` | Overlooks stand-ins for one slot | **WEAKER**, slightly. Demand exactly one |
+| World: handovers, lost voids, postponed failures, seeds 54 and 235 | Narrower excuses, or none | as strict |
+| World: the operator, `ask` | Accepts a restore without expired days, vouches for a renamed machine whose spool is gone, and expects no targets of old nodes | as strict |
+| Six lists moved out of `open` | Must pass. Two were shrunk | as strict |
+| Four scripts of fixed bugs | Deleted in favour of Go tests of the same triggers | as strict |
+| Other scripts, `feedtest`, `logged_test.go`, tests of bounds, of voids and of the spool's format | Shared helpers or a new field | as strict |
+| Closing, split machines, harmless comments, a sender that was away | Mended as the third review asked | as strict |
+| Open tests of two passed labels and of a small town | Demand the right result | as strict |
+| Two stories of sums | A passed label is not listed as summed away. A lost spool runs two ways | as strict |
+| The copy's `outage-before-a-term` | Saves the sample that the old archive has | as strict |
+
+The authors have been told of these seven.
