@@ -102,8 +102,8 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 
 func (w *window) copy(ctx context.Context) error {
 	err := w.lookUp(ctx)
-	if end := w.endOfGaps(); err == nil && end > w.To && w.widened != w.From {
-		w.To, w.widened = end, w.From
+	if err == nil && w.widened != w.From && w.endOfGaps() > w.To {
+		w.To, w.widened = w.endOfGaps(), w.From
 		err = w.lookUp(ctx)
 	}
 	if err != nil {
