@@ -329,7 +329,7 @@ func (f *federation) checkProgress(key cellKey, c cell) error {
 		return breaks("counts never go back", "the cell was %+v, and is %+v", was, c)
 	}
 	rounded := f.upgrading && (c.lower >= was.lower || near(c.lower, was.lower)) && (c.upper <= was.upper || near(c.upper, was.upper))
-	if (c.lower < was.lower || c.upper > was.upper) && !rounded && (!was.hidesBreach || was.inventory == c.inventory) {
+	if (c.lower < was.lower || c.upper > was.upper) && !rounded && (!was.hidesBreach || was.inventory == c.inventory || was.stored == c.stored) {
 		return breaks("bounds never move outwards", "the cell was %+v, and is %+v", was, c)
 	}
 	return nil

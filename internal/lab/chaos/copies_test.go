@@ -52,11 +52,26 @@ func (f *federation) copyHistory(p *feeder, patience time.Duration) {
 			s.excuse(unclear, "a copy may bring the time before its sum was added", model.Span{From: m.life.From, To: s.begun.Load()})
 		}
 	}
+	begin := f.beginOfCopy(p)
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	summary, err := movein.Copy(ctx, &p.senders[0].kept, f.admin, movein.Options{
-		Relay: cfg, Site: p.site, Labels: map[string]string{"rack": p.rack()}, From: p.moved, To: now(),
+		Relay: cfg, Site: p.site, Labels: map[string]string{"rack": p.rack()}, From: begin, To: now(),
 		Progress: func(string, int64) func(int64) { return func(int64) {} },
 	})
 	f.log.note("copy: %+v, %v", summary, err)
+}
+
+// beginOfCopy leaves out the time before a move, unless the archive has the machines at their old site alone. The copy must find that out.
+func (f *federation) beginOfCopy(p *feeder) int64 {
+	if !p.hasMoved() {
+		return p.moved
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	listing, err := f.admin.Machines(ctx, client.MatchMachines("e1", "e2"))
+	if err == nil && len(termsByName(listing)) == 2 && !slices.ContainsFunc(listing.Machines, func(m client.Machine) bool { return m.Site == p.site }) {
+		return 0
+	}
+	return p.moved
 }

@@ -32,6 +32,7 @@ func TestOpenFailuresStillShow(t *testing.T) {
 				if o = runOn(t, readList(t, path), next); slices.ContainsFunc(o.failures, isNamed) || slices.ContainsFunc(o.failures, isOther) {
 					break
 				}
+				t.Logf("schedule %d ends with %q", next, o)
 			}
 			if !slices.ContainsFunc(o.failures, isNamed) || slices.ContainsFunc(o.failures, isOther) {
 				t.Errorf("it ends with %q. If it is mended, move it to testdata", o)
