@@ -134,3 +134,19 @@ func TestAnglesOfHugeValuesAreFinite(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoleMayHideASeriesWhoseEqualIsCertain(t *testing.T) {
+	t.Parallel()
+	a, one := startArchive(t), accounts(t, "atlas=1")
+	for machine, targets := range map[string][2]string{"m": {"a", "b"}, "n": {"b", "a"}} {
+		a.declareAll(t, slurm(machine, "ayr", "a", "b"))
+		a.scrapes(t, machine, targets[0], 1, one, one, one, one, one)
+		a.scrapes(t, machine, targets[1], 1, one)
+		answer, err := a.native.Evaluate(t.Context(), wire.Expression{
+			Expr: `min without (site) (count_over_time((last_over_time(jobs{machine="` + machine + `"}[1m]))[5m:1m]))`, Time: *minuteAt(5) - 1,
+		})
+		if err != nil || len(answer.Series) != 2 || answer.Series[1].Upper[0] != 5 {
+			t.Errorf("got %+v and %v, want bounds that allow 5", answer, err)
+		}
+	}
+}

@@ -43,6 +43,18 @@ func (u *unseen) key(set labels.Labels) string {
 	return string(set.BytesWithoutLabels(nil, namingLabels...))
 }
 
+// ruleOut notes where a listed series is certain. Under an aggregation several may have its labels, and then all must be.
+func (u *unseen) ruleOut(set labels.Labels, certain []bool) {
+	key := u.key(set)
+	if others := u.besides[key]; others != nil {
+		certain = slices.Clone(certain)
+		for step := range certain {
+			certain[step] = certain[step] && others[step]
+		}
+	}
+	u.besides[key] = certain
+}
+
 func (s Series) isUnseen() bool { return s.unseen != nil }
 
 func (v vector) hasUnseen() bool { return slices.ContainsFunc(v, Series.isUnseen) }
@@ -327,7 +339,7 @@ func (e *evaluation) ruleOut(v vector) error {
 			certain[step] = p.Presence == bounds.Certain
 		}
 		for _, j := range met[i] {
-			hidden[j].unseen.besides[hidden[j].unseen.key(listed[i].Labels)] = certain
+			hidden[j].unseen.ruleOut(listed[i].Labels, certain)
 		}
 	}
 	return err
