@@ -312,7 +312,7 @@ func (s *Catalog) livesIn(m *Machine, metric string, span model.Span) (lives boo
 	streams := slices.Clip(m.Streams)
 	for _, later := range s.Terms(m.Name) {
 		for i := 0; i < len(later.Streams) && later.Term() > m.Term() && !span.Empty(); i++ {
-			if later.Streams[i].Resumed != 0 {
+			if later.Streams[i].Resumed != 0 || later.Streams[i].Stranded != 0 {
 				streams = append(streams, later.Streams[i])
 			}
 		}

@@ -9,6 +9,6 @@
 **Fix.** The inventory refuses any declaration by which one would come to count where the other does, and names the mends. It cannot choose between them, since their labels differ.
 A restore is exempt, and so is a copy that declares such history as a hole. A machine that is voided for all time gets no such history any more.
 
-**Cost.** Rows from before that history must go under another name too, since a stream cannot skip time.
+**Cost.** Rows from before that history must go under another name too, since a stream cannot skip time. A reversal is also refused where that history is only a hole, which the inventory cannot see. That is open.
 
 **Test.** `TestAMachineDoesNotCountBesideItsHistory`.

@@ -15,19 +15,22 @@ import (
 const compared = 16
 
 // checkNotMoved refuses to give a machine a name of its own, if the one with its name at another site has readings of the same source in
-// the same time, and none of them shows it to be another. It may have moved. Once it has such a name, only the very same readings say so.
+// the same time. It may have moved. Once it has such a name, only the very same readings say so.
 func (j *job) checkNotMoved(ctx context.Context, m *machine) error {
 	if j.Relay.Names.Alike == naming.Distinct || j.Relay.Names.Names[m.given] == m.given {
 		return nil
 	}
-	var saved, same, different int
+	var saved, alike, different int
 	for _, o := range m.wanted {
-		kin, _ := j.kin(o.of(m), m.elsewhere) // one in another job is another machine's
+		kin := j.rivals(o.of(m), m.elsewhere) // one in another job is another machine's
 		for i := 0; i < len(kin) && o.report == ""; i++ {
 			voided := voidedIn(m.elsewhere, kin[i].name)
 			err := j.compare(ctx, o, kin[i], func(c comparison) {
-				if !containsTime(voided, c.time) {
-					saved, same, different = saved+1, same+c.same, different+c.different
+				if containsTime(voided, c.time) {
+					return
+				}
+				if saved, different = saved+1, different+c.different; c.same > 0 && c.different == 0 {
+					alike++
 				}
 			})
 			if err != nil {
@@ -35,7 +38,7 @@ func (j *job) checkNotMoved(ctx context.Context, m *machine) error {
 			}
 		}
 	}
-	if saved == 0 || different > 0 || same == 0 && len(m.listed) > 0 {
+	if saved == 0 || len(m.listed) > 0 && (alike == 0 || different > 0) {
 		return nil
 	}
 	return fmt.Errorf("%s is at the site %s here, with readings of that time, so totals could count it twice: give --site %[2]s for "+
@@ -97,9 +100,11 @@ func (j *job) compareIn(ctx context.Context, o *outlet, h *home, span model.Span
 		return err
 	}
 	var events []event
-	if o.life == nil {
+	switch {
+	case (o.life == nil) != (h.Target == nil): // a stream's readings and a target's cannot be compared
+	case o.life == nil:
 		events, _, err = (&window{task: &task{job: j, stream: o.plain}, wide: span, room: excess * usualWindow}).streamEvents(ctx)
-	} else {
+	default:
 		err = j.viewAll(ctx, o.life.of, span, func(views []*view) bool {
 			events = append(events, j.eventsFor(o, views, h.Target)...)
 			return true

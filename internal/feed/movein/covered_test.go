@@ -113,6 +113,19 @@ var storiesOfTerms = map[string]func(*story){
 		s.Relay.Names.Alike = naming.Distinct
 		s.copy()
 	},
+	"move-with-a-twin-whose-values-differ": func(s *story) {
+		s.relayed(map[string]string{"job": "node"}, "1234")
+		s.scraped(node, "12945678")
+		s.Site += "-new"
+		s.refused("lacuna machines change")
+	},
+	"move-from-a-target-to-a-stream": func(s *story) {
+		s.scraped(node, "1234")
+		s.copy()
+		s.rules("jobs")
+		s.Site += "-new"
+		s.refused("lacuna machines change")
+	},
 	"move-beside-a-relay-with-its-own-clock": func(s *story) {
 		s.relayed(map[string]string{"job": "node"}, "1234")
 		s.offset += 7000
@@ -147,6 +160,8 @@ var storiesOfTerms = map[string]func(*story){
 		s.scraped(node, "12245678")
 		s.relayed(map[string]string{"job": "node"}, "1234")
 		s.Site += "-new"
+		s.refused("--alike distinct")
+		s.Relay.Names.Alike = naming.Distinct
 		s.copy()
 		s.shows("jobs", "", "12245678")
 	},

@@ -48,6 +48,17 @@ func TestKnownIssuesOfTheCopy(t *testing.T) {
 			_, err := Copy(s.Context(), &s.old, s.archive, s.Options)
 			knowntest.Open(s, "take no more series", err)
 		},
+		"reversal-beside-history-that-is-a-hole": func(s *story) {
+			s.scraped(node+`,rack="x"`, "111")
+			s.scraped(node+`,rack="y"`, "   "+strings.Repeat("2", 20))
+			s.Labels = map[string]string{"rack": "x"}
+			s.copy()
+			s.Relay.PassLabels = []string{"rack"}
+			s.refused("that time is a hole")
+			void := must(s.archive.Void(s.Context(), client.Void{Match: client.MatchMachines(s.Site), Reason: "a slip"}))
+			_, err := s.archive.Reverse(s.Context(), client.Reversal{ID: void.Corrections[0].ID})
+			knowntest.Open(s, "would count twice", err)
+		},
 		"outdated-labels": func(s *story) {
 			s.scraped(node+`,rack="x"`, "111")
 			s.To = at(3)
