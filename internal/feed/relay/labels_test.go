@@ -241,8 +241,12 @@ func TestWhereAPassedLabelsTermBegins(t *testing.T) {
 			s.Drained()
 			listing, unlisted := s.cluster.Client().Machines(t.Context(), "")
 			if unlisted == nil && strings.Contains(name, "has used") { // only the sample with the label has a stand-in, for its slot
+				if len(listing.Machines) != 3 {
+					t.Errorf("got %+v, want two terms and one stand-in", listing)
+				}
 				listing.Machines = slices.DeleteFunc(listing.Machines, func(m client.Machine) bool {
-					return m.Labels[spool.StandsForLabel] != "" && len(m.Streams) == 1 && *m.Start == s.origin && *m.End == since
+					_, hasJobs := m.Streams["jobs"]
+					return m.Labels[spool.StandsForLabel] != "" && m.Labels["gpu"] == "b" && hasJobs && len(m.Streams) == 1 && *m.Start == s.origin && *m.End == since
 				})
 			}
 			if err != nil || unlisted != nil || len(listing.Machines) != 2 || *listing.Machines[1].Since != since {
