@@ -13,3 +13,5 @@ unsent readings from before go to a stand-in. Retractions come again either way.
 **Test.** `TestAMachineThatIsDeclaredWithAnotherStartIsNoNamesake`. Eight of its ten cases failed without the fix.
 
 **Cost.** Totals that have both the machine and its stand-in stay incomplete in that time, as beside any stand-in.
+
+**A regression.** The list `renumbered-readings-cross-midnight` then got a needless stand-in, and once lacked a reading. A remembered first term that was empty passed for the listed one. It no longer does.

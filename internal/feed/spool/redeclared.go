@@ -12,9 +12,10 @@ import (
 // that machine, so all that it remembers applies. But if it was declared otherwise than it was, that stands from its start on.
 
 // isDeclaredOtherwise tells whether a listing has another start than the remembered one, and begins with no term of that.
+// A first term that was left empty shows nothing.
 func isDeclaredOtherwise(listed, was []client.Machine) bool {
 	return len(listed) > 0 && !continues(listed, was) && !slices.ContainsFunc(was, func(m client.Machine) bool {
-		return listed[0].Term < was[0].Term || m.Term == listed[0].Term && fits(&m, &listed[0])
+		return listed[0].Term < was[0].Term || m.Term == listed[0].Term && timeOf(&m).To != *m.Start && fits(&m, &listed[0])
 	})
 }
 

@@ -1,10 +1,13 @@
 package spool_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 )
@@ -92,4 +95,18 @@ func TestAMachineThatIsDeclaredWithAnotherStartIsNoNamesake(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOpenKeptReadingsAreNotSentToAMachineThatIsDeclaredOtherwise(t *testing.T) {
+	t.Parallel()
+	r := newRecovery(t, true, false)
+	r.cutOff(2)
+	r.loseAndDeclare(8, map[string]string{"gpu": "h100"})
+	r.admitAll()
+	r.expectUnder("", 2, 1, 0)
+	held, err := r.archive.Readings(r.Context(), client.Selection{Metric: "jobs", Match: `{gpu=""}`, From: *r.at(0), To: *r.at(2)})
+	if err == nil && !slices.ContainsFunc(held.Sources, func(s client.SourceReadings) bool { return s.Stored+s.Missing > 0 }) {
+		err = errors.New("the kept readings are neither stored nor missing under their labels")
+	}
+	knowntest.Open(t, "neither stored nor missing", err)
 }
