@@ -17,3 +17,5 @@ The argument ends as soon as any program has been told: each is then an ordinary
 | step-beyond-hold-passes-for-pause | A producer reads less often than the hold that was declared for it | Its machine is off between the readings | The producer stating its hold, as the agent and the relay do |
 | whole-vm-copy-passes-for-cut-off-original | A virtual machine is copied whole, and its original is cut off | It was rebooted | The original's link |
 | early-vouch-lacks-move | A machine moves after the last backup, and the restore is vouched for before its agent connects | It died at its old site | That agent's link, or repeating the move before the vouch |
+| `TestOpenATargetThatIsAwayPassesForRelabelled` | A second target of a job and instance begins while the first is silent | The target got new labels | The first one's backlog |
+| a twin that is first heard with new labels | One sender of a pair is reloaded before the relay has heard it | Two senders probe one instance under their own labels | The other twin's reload, which comes later |
