@@ -1,7 +1,6 @@
 package promapi_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -86,14 +85,72 @@ func TestLateScrapesOfTwinsOnlyNarrowAnswers(t *testing.T) {
 	}
 }
 
-func TestOpenALateScrapeWithBothTwinsPartsThem(t *testing.T) {
+func TestBoundsAllowForALateScrapeWithBothTwins(t *testing.T) {
 	t.Parallel()
 	a, head, rack := startArchive(t), slurm("head", "ayr", "slurm"), []string{"rack", "r1"}
 	head.Labels = map[string]string{"rack": "r1"}
 	a.declareAll(t, head)
-	var found error
 	for _, text := range a.widenings(t, "head", []scrape.Scrape{jobsWith(t, 10, nil), jobsWith(t, 1, nil, rack), jobsWith(t, 10, rack)}, []int{0, 2, 1}) {
-		found = errors.Join(found, errors.New(text))
+		t.Error(text)
 	}
-	knowntest.Open(t, `max of sum goes from 20\.\.120 to 11\.\.11`, found)
+}
+
+// The last answer is complete, so all before it have held the truth.
+func TestScrapesWithSeveralTwinsOnlyNarrowAnswers(t *testing.T) {
+	t.Parallel()
+	a, random := startArchive(t), rand.New(rand.NewPCG(3, 4))
+	names := [][]string{nil, {"hall", "h"}, {"rack", "r"}, {"hall", "h", "rack", "r"}}
+	for i := range 24 {
+		limits, twins := [][2]int{{0, 50}, {5, 50}, {-50, -5}, {-20, 20}}[i%4], 2+i%3
+		head := slurm(fmt.Sprint("head", i), "ayr", "slurm")
+		head.Labels = map[string]string{"hall": "h", "rack": "r"}
+		for _, s := range head.Streams {
+			s.Target.Profile = []wire.Rule{{Metric: "jobs", Min: new(float64(limits[0])), Max: new(float64(limits[1])), MaxSeries: 3}}
+		}
+		a.declareAll(t, head)
+		var scrapes []scrape.Scrape
+		for range 6 {
+			var some [][]string
+			for _, k := range random.Perm(twins)[:min(max(1, random.IntN(6)-2), twins)] {
+				some = append(some, names[k])
+			}
+			scrapes = append(scrapes, jobsWith(t, float64(limits[0]+random.IntN(limits[1]-limits[0])), some...))
+		}
+		order := random.Perm(len(scrapes))
+		if i%5 > 0 {
+			slices.SortStableFunc(order, func(j, k int) int { return len(scrapes[j].Values) - len(scrapes[k].Values) })
+		}
+		for _, text := range a.widenings(t, head.Name, scrapes, order) {
+			t.Error(text)
+		}
+	}
+}
+
+func TestOpenAFifthTwinWidensTheBounds(t *testing.T) {
+	t.Parallel()
+	a, head := startArchive(t), slurm("head", "ayr", "slurm")
+	head.Labels = map[string]string{"a": "1", "b": "1", "c": "1", "d": "1"}
+	a.declareAll(t, head)
+	names := [][]string{nil, {"a", "1"}, {"b", "1"}, {"c", "1"}, {"d", "1"}}
+	ask := func() wire.Series {
+		answer, err := a.native.Query(t.Context(), wire.Query{Metric: "jobs", From: *minuteAt(0), To: *minuteAt(6), Over: "sum", Across: "max"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return answer.Series[0]
+	}
+	var found error
+	early := ask()
+	for k, name := range names {
+		a.scrapes(t, "head", "slurm", k+1, jobsWith(t, 10, name))
+		was := early.Lower[0]
+		if early = ask(); early.Lower[0] < was {
+			found = fmt.Errorf("twin %d widens the bounds", k+1)
+		}
+	}
+	a.scrapes(t, "head", "slurm", 6, jobsWith(t, 1, names[:2]...))
+	if late := ask(); early.Lower[0] > 30 || early.Upper[0] < 30 || late.Observed[0] != 30 {
+		t.Errorf("got %+v and then %+v, want 30", early, late)
+	}
+	knowntest.Open(t, "twin 5 widens", found)
 }

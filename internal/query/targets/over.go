@@ -276,7 +276,7 @@ func (w *Worker) addLane(g *group, lane int, twinsIn func(bucket int) twins, spa
 		if r == nil {
 			r = w.row(g.entry).(*overRow)
 		}
-		w.addTally(r, g, i, &own)
+		w.addTally(r.cell(i), g, i, &own)
 	}
 }
 
@@ -303,15 +303,15 @@ func (w *Worker) finishTallies(by int64) {
 			continue
 		}
 		if delete(w.over.unfinished, of); t.Known+t.Unknown > 0 {
-			w.addTally(w.row(of.group.entry).(*overRow), of.group, of.bucket, t)
+			w.addTally(w.row(of.group.entry).(*overRow).cell(of.bucket), of.group, of.bucket, t)
 		}
 	}
 }
 
-func (w *Worker) addTally(r *overRow, g *group, bucket int, t *tally) {
+func (w *Worker) addTally(c *model.Cell, g *group, bucket int, t *tally) {
 	absent, limits := w.joinTerms(bucket, g.key.Fits)
 	t.Missing, t.OpenEnd = absent.scrapes, t.OpenEnd || absent.lastHole > t.last
-	w.over.AddSeries(r.cell(bucket), &t.SeriesBucket, limits)
+	w.over.AddSeries(c, &t.SeriesBucket, limits)
 }
 
 // add adds the samples that the window's lane has in a cut, which are later than any so far, and tells whether it has any.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // A series is its labels, wherever they come from. So two stored names of a group are twins if they differ only in labels that
@@ -117,13 +118,13 @@ func (w *window) sharesAScrape(lane int, others []int, in scrapes) bool {
 	return false
 }
 
-// joinTwins makes one of their tallies, in the buckets that end by some time.
+// joinTwins adds their tallies as one, in the buckets that end by some time.
 func (w *Worker) joinTwins(by int64) {
 	type key struct {
 		identity identity
 		bucket   int
 	}
-	firsts, terms := map[key]*tally{}, map[int][]int{}
+	alike, terms := map[key][]seriesBucket{}, map[int][]int{}
 	for of, t := range w.over.unfinished {
 		if w.grid.Bucket(of.bucket).To > by || t.besideTwin || t.Known+t.Unknown == 0 {
 			continue
@@ -132,13 +133,72 @@ func (w *Worker) joinTwins(by int64) {
 			terms[of.bucket] = w.termsIn(of.bucket)
 		}
 		k := key{w.identity(terms[of.bucket], of.group, of.name), of.bucket}
-		if first := firsts[k]; first != nil {
-			first.join(t, w.over.Over)
+		alike[k] = append(alike[k], of)
+	}
+	for k, all := range alike {
+		if len(all) == 1 {
+			continue
+		}
+		parts := make([]tally, len(all))
+		for i, of := range all {
+			parts[i] = *w.over.unfinished[of]
 			delete(w.over.unfinished, of)
-		} else {
-			firsts[k] = t
+		}
+		g := k.identity.group
+		c := w.cellOfTwins(g, k.bucket, parts)
+		w.Across.Join(w.row(g.entry).(*overRow).cell(k.bucket), &c)
+	}
+}
+
+// mostParted is the most twins for which each way to part them is tried.
+const mostParted = 4
+
+// cellOfTwins joins them, with bounds that allow for a missing scrape that has several, and so parts them. The series
+// that the hole may hide see to that in a total or count of series, and where a figure is one of the samples.
+func (w *Worker) cellOfTwins(g *group, bucket int, all []tally) model.Cell {
+	c, over, zero := w.parted(g, bucket, all, 0), w.over.Over, exact.Sum{}
+	absent, limits := w.joinTerms(bucket, g.key.Fits)
+	switch {
+	case absent.scrapes == 0 || !over.Sums() && over != model.OverCount:
+	case w.Across == model.AcrossAvg && over != model.OverAvg: // a parted twin is like a hidden series that adds nothing
+		least, greatest := over.Bounds(&model.Bucket{Missing: 1}, limits)
+		more := int64(len(all) - 1)
+		c.Lower = c.Lower.Add(exact.Max(least, zero).Times(more).Neg())
+		c.Upper = c.Upper.Add(exact.Min(greatest, zero).Times(more).Neg())
+	case w.Across.Picks() && len(all) <= mostParted:
+		for alone := 1; alone < 1<<len(all); alone++ {
+			other := w.parted(g, bucket, all, alone)
+			c.Lower, c.Upper = exact.Min(c.Lower, other.Lower), exact.Max(c.Upper, other.Upper)
+			w.Across.Join(&c, &model.Cell{Means: other.Means})
+		}
+	case w.Across.Picks():
+		c.Lower, c.Upper = zero, zero
+		for i := range all {
+			own := w.parted(g, bucket, all[i:i+1], 0)
+			c.Lower, c.Upper = c.Lower.Add(exact.Min(own.Lower, zero)), c.Upper.Add(exact.Max(own.Upper, zero))
+			w.Across.Join(&c, &model.Cell{Means: own.Means})
 		}
 	}
+	return c
+}
+
+// parted returns the cell of some twins. Each whose bit is set counts alone, and the others as one.
+func (w *Worker) parted(g *group, bucket int, all []tally, alone int) (c model.Cell) {
+	var joined *tally
+	for i, t := range all {
+		switch {
+		case alone>>i&1 != 0:
+			w.addTally(&c, g, bucket, &t)
+		case joined == nil:
+			joined = &t
+		default:
+			joined.join(&t, w.over.Over)
+		}
+	}
+	if joined != nil {
+		w.addTally(&c, g, bucket, joined)
+	}
+	return c
 }
 
 func (t *tally) join(twin *tally, over model.Over) {
