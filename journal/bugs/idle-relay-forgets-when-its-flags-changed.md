@@ -1,0 +1,11 @@
+# A relay that takes nothing forgets when its flags changed
+
+**Found by** the seeded world, with seed 932781. It fails at a3e1e79a too.
+
+**Showed as.** A relay got a label and was stopped at once. After its next start, the sender's backlog counted under the former label, in complete answers.
+
+**Cause.** From the code: `dateFlags` notes the time at the start, but only the next commit stores it.
+
+**Fix.** None has been tried, since it was found late. A commit at the start should do, but must not keep a spool on a full disk from opening.
+
+**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail.
