@@ -96,10 +96,11 @@ Seeds then ran beside the day's fixes:
 Of 28 shrunk lists that we also played at a3e1e79a, 27 failed there too, so few are regressions.
 
 Fixed from these: [a void that left out waiting readings](bugs/void-skips-readings-that-wait.md), and [a panic of the copy](bugs/copy-panics-after-a-failed-read.md).
-Seventeen more lists lie in `testdata/open`, each with a row in the known issues. We matched the other failures to those by their message alone, without shrinking them.
+Sixteen more lists lie in `testdata/open`, each with a row in the known issues. We matched the other failures to those by their message alone, without shrinking them.
 
 Seeds 931302, 931470, 932334 and 932502 gave wrong answers, and 931722 lacked scrapes. They or their shrunk lists pass at cf6de0c7, after changes to restores and flags, but we have not shown that this is more than timing.
 Seed 932931 is probably the world's fault: its copy begins one slot before a move. That is not mended.
+Seed 930598 now lacks a reading, which is not traced. Another left one slot unknown after a lost spool beside a stalled queue, but its shrunk list passes on 30 schedules.
 
 Somebody else agreed to each of these changes to the world, but for that of 931122:
 
