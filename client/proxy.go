@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http/httpproxy"
@@ -60,14 +61,14 @@ func connect(ctx context.Context, t *http.Transport, network, address string) (n
 }
 
 func tunnel(ctx context.Context, t *http.Transport, via *url.URL, address string) (net.Conn, error) {
-	port, isHTTP := map[string]string{"http": "80", "https": "443"}[via.Scheme]
-	if !isHTTP {
+	if strings.HasPrefix(via.Scheme, "socks") {
 		socks, err := proxy.FromURL(via, dialer(t.DialContext))
 		if err != nil {
 			return nil, err
 		}
 		return socks.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
 	}
+	port := map[string]string{"http": "80", "https": "443"}[via.Scheme]
 	raw, err := t.DialContext(ctx, "tcp", net.JoinHostPort(via.Hostname(), cmp.Or(via.Port(), port)))
 	if err != nil {
 		return nil, err

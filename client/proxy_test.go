@@ -9,6 +9,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -116,7 +117,7 @@ func startProxy(t *testing.T, scheme string, to *atomic.Pointer[hiddenNode]) str
 func TestAProxyChangesNothingOfWhomAClientTrusts(t *testing.T) {
 	operator := t.TempDir()
 	member, removed, renewed := newHiddenNode(t, operator, "n1"), newHiddenNode(t, operator, "n2"), newHiddenNode(t, t.TempDir(), "n1")
-	for _, scheme := range []string{"http", "https", "socks5"} {
+	for _, scheme := range []string{"http", "https", "socks5", "tcp"} {
 		t.Run(scheme, func(t *testing.T) {
 			var reached, trusted atomic.Pointer[hiddenNode]
 			trusted.Store(member)
@@ -150,6 +151,32 @@ func TestAProxyChangesNothingOfWhomAClientTrusts(t *testing.T) {
 			reached.Store(renewed)
 			if _, err := behind("u:mistyped").Cluster(t.Context()); err == nil || !strings.Contains(err.Error(), address) || strings.Contains(err.Error(), "mistyped") {
 				t.Errorf("a refusal must name the proxy, and not its password: %v", err)
+			}
+		})
+	}
+}
+
+func TestAProgramsOwnTransportSendsNothingToARemovedNode(t *testing.T) {
+	operator := t.TempDir()
+	member, removed := newHiddenNode(t, operator, "n1"), newHiddenNode(t, operator, "n2")
+	config := &tls.Config{RootCAs: member.roots}
+	for name, transport := range map[string]*http.Transport{"changed": NewTransport(config), "its own": {TLSClientConfig: config}} {
+		t.Run(name, func(t *testing.T) {
+			var reached atomic.Pointer[hiddenNode]
+			transport.Proxy = http.ProxyURL(&url.URL{Scheme: "http", User: url.UserPassword("u", "p"), Host: startProxy(t, "http", &reached)})
+			c, err := New(Config{URLs: []string{"https://" + hiddenHost}, Token: "secret", Patience: -1, Transport: transport})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			for _, n := range []*hiddenNode{member, removed, member} {
+				reached.Store(n)
+				if _, err := c.Cluster(t.Context()); (err == nil) != (n == member) || err != nil && !errors.Is(err, errRevoked) {
+					t.Errorf("from a member: %t; the error is %v", n == member, err)
+				}
+			}
+			if removed.requests.Load() > 0 {
+				t.Error("the removed node was sent the token")
 			}
 		})
 	}

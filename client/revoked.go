@@ -1,10 +1,12 @@
 package client
 
 import (
-	"context"
+	"cmp"
 	"crypto/tls"
 	"errors"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
 	"sync"
@@ -17,9 +19,6 @@ type revocations struct{ certificates sync.Map }
 
 // certificateName has the common names of a certificate and of its CA. Another cluster's nodes may have the same names.
 type certificateName struct{ subject, issuer string }
-
-// revocationsKey carries them to the dial.
-type revocationsKey struct{}
 
 var errRevoked = errors.New("it shows the certificate of a removed node")
 
@@ -49,11 +48,19 @@ func (r *revocations) learn(resp *http.Response) (news bool) {
 	return news
 }
 
-// roundTrip sends nothing over a new connection to a removed node, and believes nothing over one that was in use.
+// roundTrip sends nothing to a removed node, whichever transport has connected, and believes no reply that was on its way.
 func (c *Client) roundTrip(r *http.Request) (*http.Response, error) {
-	resp, err := c.http.Do(r.WithContext(context.WithValue(r.Context(), revocationsKey{}, &c.revoked)))
+	var refusal error
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		refusal = nil
+		if conn, isTLS := got.Conn.(*tls.Conn); isTLS && c.revoked.cover(new(conn.ConnectionState())) {
+			conn.NetConn().Close()
+			refusal = &url.Error{Err: &net.OpError{Op: "dial", Net: "tcp", Addr: conn.RemoteAddr(), Err: errRevoked}}
+		}
+	}}
+	resp, err := c.http.Do(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(refusal, err)
 	}
 	if resp.TLS != nil && c.revoked.cover(resp.TLS) {
 		resp.Body.Close()

@@ -19,7 +19,7 @@ const dialTimeout = 10 * time.Second
 
 // NewTransport returns the transport that a client uses by default, for programs that want to wrap
 // it in [Config.Transport]. Change its fields in place: a clone goes on dialling by the original's.
-// Name a proxy in HTTPS_PROXY: through one in the field Proxy, net/http heeds no renewed CA, and sends requests to a removed node.
+// Name a proxy in HTTPS_PROXY: through one in the field Proxy, net/http heeds no renewed CA.
 func NewTransport(config *tls.Config) *http.Transport {
 	// HTTP/1.1 gives each call a connection, so a backlog never queues ahead of a live reading.
 	t := &http.Transport{
@@ -98,11 +98,7 @@ func dialTLS(ctx context.Context, t *http.Transport, network, address string) (n
 		}
 	}}
 	conn := tls.Client(raw, config)
-	err = conn.HandshakeContext(ctx)
-	if revoked, known := ctx.Value(revocationsKey{}).(*revocations); known && err == nil && revoked.cover(new(conn.ConnectionState())) {
-		err = errRevoked
-	}
-	if err != nil {
+	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, &net.OpError{Op: "dial", Net: network, Addr: raw.RemoteAddr(), Err: cmp.Or(context.Cause(ctx), err)}
 	}

@@ -12,4 +12,6 @@ After a change of the CA, it refused the new certificates and trusted the old on
 **Test.** `TestAProxyChangesNothingOfWhomAClientTrusts` failed on all three counts before. A real agent behind a proxy saved none of 12 readings after a change of the CA, and now saves all.
 
 **Weighed.** `VerifyConnection` gets no context, so it cannot tell which client dials. It can use renewed CAs only with `InsecureSkipVerify`, and then it is not told an IP address to check.
-A Go program that sets the transport's `Proxy` itself gets the handshake of `net/http`, as with any transport of its own.
+A Go program that sets the transport's `Proxy` itself gets the handshake of `net/http`, as with any transport of its own: see [that bug](own-transport-reaches-removed-node.md).
+
+**A regression.** A tester found that `HTTPS_PROXY=tcp://HOST:PORT` then failed, since every unknown scheme was taken for SOCKS. As in `net/http`, it is plain HTTP again. The same test failed on it.
