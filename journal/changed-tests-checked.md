@@ -131,3 +131,13 @@ The three on the world have been mended since:
 | The copy's `outage-before-a-term` | Saves the sample that the old archive has | as strict |
 
 The authors have been told of these seven.
+
+## The undoing of silent targets
+
+An outside tester read 8b05d08f, and called three changes weaker.
+
+| change | now |
+|---|---|
+| `tell` switched off random restarts and cuts for two older tests | Only the new test of twins does. The two passed 15 times of 15 with their faults |
+| The test of a silent machine lost its cases with a long silence | They are back, as expected failures |
+| `TestATargetThatHasGoneToAnotherRelayIsLeftAlone` was deleted | It stays so. It called `redefine`, which went with the undone fix |

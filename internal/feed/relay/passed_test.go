@@ -448,7 +448,6 @@ func tell(t *testing.T, jobs []passingJob, steps ...string) *passing {
 		p.must(err)
 		p.reloads = append(p.reloads, reload{at * 1000, map[string]string{"gpu": gpu, "env": env}, "192.0.2.1", true})
 	}
-	p.isUndisturbed = true
 	return p
 }
 
@@ -499,7 +498,7 @@ func TestOpenTwinsThatChangeAPassedLabelApartLeaveAStandIn(t *testing.T) {
 	t.Parallel()
 	waittest.InVirtualTime(t, func(t *testing.T) {
 		p := tell(t, []passingJob{{name: "a", kind: "series", offset: 2000}}, "0 l4 old", "61 h100 old")
-		p.twin = new(int64(10_000))
+		p.twin, p.isUndisturbed = new(int64(10_000)), true
 		p.prepare()
 		p.deliver()
 		p.must(p.awaitTotals(false))

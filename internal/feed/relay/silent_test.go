@@ -14,10 +14,10 @@ import (
 	"strings"
 )
 
-// changeFlagsBesideASilence gives a relay other flags while one of two machines is silent.
-// It returns an error unless the bounds of y hold that machine's part, and are exact after its backlog.
+// changeFlagsBesideASilence gives a relay other flags while one of two machines is silent, as it has been for some earlier
+// scrapes. It returns an error unless the bounds of y hold that machine's part, and are exact after its backlog.
 // A flag is a selector, or a --metric after a dash.
-func changeFlagsBesideASilence(t *testing.T, before, after string) error {
+func changeFlagsBesideASilence(t *testing.T, before, after string, earlier int) error {
 	s := &site{t: t, cluster: nodetest.StartInMemory(t, 3), dir: t.TempDir()}
 	s.link.Via = s.cluster.Transport
 	const step = 2000
@@ -49,6 +49,7 @@ func changeFlagsBesideASilence(t *testing.T, before, after string) error {
 	}
 	start(before)
 	scrape(3, map[string]string{"a": "1", "b": "1"})
+	missed := scrape(earlier, map[string]string{"a": "1"})
 	s.Drained()
 	s.Stop()
 	start(after)
@@ -57,7 +58,7 @@ func changeFlagsBesideASilence(t *testing.T, before, after string) error {
 	if a, err := s.cluster.Client().Query(t.Context(), q); err != nil || a.Series[0].Upper[0] < 51 {
 		return fmt.Errorf("the total lacks the silent machine: %+v, %w", a, err)
 	}
-	for _, at := range times {
+	for _, at := range append(missed, times...) {
 		s.send(selector{s, "b"}.scrape(at, "", "x 1", "y 50")...)
 	}
 	scrape(6, map[string]string{"a": "1", "b": "50"})
@@ -72,11 +73,13 @@ func TestOpenASilentMachineGetsNoNewFlags(t *testing.T) {
 	for name, flags := range map[string][2]string{
 		"a selector": {"x", "x y"}, "a metric": {"x", "x -y"}, "a limit": {"y,min=0,max=8,max_series=1", "y,min=0,max=64,max_series=1"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			waittest.InVirtualTime(t, func(t *testing.T) {
-				knowntest.Open(t, "lacks the silent machine", changeFlagsBesideASilence(t, flags[0], flags[1]))
+		for _, earlier := range []int{0, 35} {
+			t.Run(fmt.Sprint(name, " ", earlier), func(t *testing.T) {
+				t.Parallel()
+				waittest.InVirtualTime(t, func(t *testing.T) {
+					knowntest.Open(t, "lacks the silent machine", changeFlagsBesideASilence(t, flags[0], flags[1], earlier))
+				})
 			})
-		})
+		}
 	}
 }
