@@ -193,9 +193,7 @@ func (t *table) isTotalRow(record []string, number int) (bool, error) {
 		if slices.ContainsFunc(t.filters, func(f filter) bool { return f.column == i }) {
 			continue
 		}
-		if total, err := t.namesTotal(field(record, i)); err != nil {
-			return false, fmt.Errorf("line %d: %w", number, err)
-		} else if total {
+		if t.namesTotal(field(record, i)) {
 			return true, nil
 		}
 	}
