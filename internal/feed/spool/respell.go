@@ -33,6 +33,8 @@ type respelling struct {
 	// old is the flags that were last applied. A spool that has applied none only adds its labels to those that are listed.
 	old  flags
 	adds bool
+	// coming has the labels of later spells, if somebody else has declared the machine only since this one began.
+	coming map[string]string
 	// differs says that the spell is a change of those.
 	differs bool
 	// isRetiring says that the machine has an end, before which no spell is applied.
@@ -98,6 +100,12 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 	}
 	if r.adds {
 		r.old.site = d.cfg.Site
+	}
+	if r.adds && r.from < *terms[0].Start {
+		r.coming = map[string]string{}
+		for _, later := range spells[1:] {
+			maps.Copy(r.coming, later.all())
+		}
 	}
 	if r.adds && !d.cfg.OwnMachine && r.next == nil && r.from == family[0].Tick(d.flagsSince) { // a lost spool may have used the slot in which this one began
 		r.from = max(r.from, d.flagsSince)
@@ -165,6 +173,7 @@ func (d *declarer) changeOf(listed *client.Machine, r *respelling) client.Machin
 	labels := r.relabel(listed.Labels, r.old.own)
 	if r.adds && entry.Site == "" {
 		delete(labels, wire.LabelsUnknown)
+		maps.DeleteFunc(labels, func(name, _ string) bool { return r.coming[name] != "" })
 		maps.Copy(labels, r.all())
 	} else if r.adds || labelSum(readOwn(r.labels)) != r.old.labels {
 		labels = r.declared(source.local, source.Machine)
