@@ -132,6 +132,16 @@ The three on the world have been mended since:
 
 The authors have been told of these seven.
 
+Five on the world have been made stricter since:
+
+| check | now |
+|---|---|
+| `# Or:` | It must match the whole failure, and the known issue tells of it. It has no list of its own: only 2 of 24 schedules show it, so such a list would pass now and then |
+| `endClones` | A clone ends at once again, also while it is refused. Totals must then be right, or refused with the vouch that the operator goes on to give. Two lists play it with and without time to take a name |
+| `checkProgress` | Bounds may widen only if the archive shows a scrape beyond its limits that the cell may have lacked. If faults keep the readings from being read just then, a new reading and a new inventory still suffice |
+| `groupAmong` | A level must begin with a target that has no rack or zone, once that target is sure. A metric that may be a stream is not sure |
+| `fallBack` | The excuse ends when the agent returns |
+
 ## The undoing of silent targets
 
 An outside tester read 8b05d08f, and called three changes weaker.

@@ -59,6 +59,7 @@ var actions = []action{
 	{"small-spool", 0, anyFeeder + " 1KiB|1KiB|4KiB", func(f *federation, a []string) { f.shrinkSpool(f.feeder(a[0]), a[1]) }},
 	{"flag-site", 0, anyFeeder + " ayr|bute|troon", func(f *federation, a []string) { f.moveSite(f.feeder(a[0]), a[1]) }},
 	{"fill-quota", 0, "", func(f *federation, _ []string) { f.fillQuota() }},
+	{"free-quota", 0, "", func(f *federation, _ []string) { f.freeQuota() }},
 	{"twins", 0, "", beforeRelay(func(p *feeder, _ []string) { p.senders = []*prometheus{{replica: "a"}, {replica: "b"}} })},
 	{"rest-twin", 2, "a|b|none", func(f *federation, a []string) { f.feeder("r1").restTwin(a[0]) }},
 	{"series", 2, anyFeeder + " narrow|narrow|wide|pattern|both|queue|queue", func(f *federation, a []string) { f.reselect(f.feeder(a[0]), a[1]) }},

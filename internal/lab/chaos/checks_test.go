@@ -122,8 +122,8 @@ type cell struct {
 	observed, lower, upper  float64
 	stored, missing, inTail int64
 	inventory               uint64
-	// hidesBreach says that a scrape beyond its limits may have been missing. Its arrival corrects those.
-	hidesBreach bool
+	// hidden has the steps in which a scrape beyond its limits may have been missing. Its arrival corrects those.
+	hidden map[*source][]int64
 }
 
 func cellOf(s *client.Series, i int) cell {
@@ -189,7 +189,9 @@ func (f *federation) checkSeries(q client.Query, inventory uint64, series *clien
 		key := cellKey{describe(q), name, model.Span{From: begin, To: min(begin+int64(q.Step), q.To)}}
 		c := cellOf(series, i)
 		c.inventory = inventory
-		c.hidesBreach = c.missing > 0 && slices.ContainsFunc(g.strands, func(s strand) bool { return s.hidesBreach(key.bucket) })
+		if c.missing > 0 {
+			c.hidden = g.hiddenBreaches(key.bucket)
+		}
 		if err := cmp.Or(f.checkTruth(q, g, key.bucket, c), f.checkProgress(key, c)); err != nil {
 			return fmt.Errorf("%w, in %s, group %q (unseen: %v), %s", err, key.question, name, series.Unseen, spell(key.bucket))
 		}
@@ -291,7 +293,7 @@ func (f *federation) checkTruth(q client.Query, g group, bucket model.Span, c ce
 	switch {
 	case len(g.strands) == 0:
 		return nil
-	case c.hidesBreach:
+	case len(c.hidden) > 0:
 		return nil
 	case truth.isNone() && !isEmpty && c.missing == 0:
 		return breaks("complete means equal", "there was no such series, and the cell is %+v", c)
@@ -329,10 +331,24 @@ func (f *federation) checkProgress(key cellKey, c cell) error {
 		return breaks("counts never go back", "the cell was %+v, and is %+v", was, c)
 	}
 	rounded := f.upgrading && (c.lower >= was.lower || near(c.lower, was.lower)) && (c.upper <= was.upper || near(c.upper, was.upper))
-	if (c.lower < was.lower || c.upper > was.upper) && !rounded && (!was.hidesBreach || was.inventory == c.inventory || was.stored == c.stored) {
+	if (c.lower < was.lower || c.upper > was.upper) && !rounded && !f.hasBreachCome(was, c) {
 		return breaks("bounds never move outwards", "the cell was %+v, and is %+v", was, c)
 	}
 	return nil
+}
+
+// hasBreachCome tells whether a cell has got a scrape beyond its limits. If faults keep the readings from being read, its counts must do.
+func (f *federation) hasBreachCome(was, c cell) bool {
+	if len(was.hidden) == 0 || was.inventory == c.inventory || was.stored == c.stored {
+		return false
+	}
+	isRead := f.readAll()
+	for s, steps := range was.hidden {
+		if slices.ContainsFunc(steps, s.isShown) {
+			return true
+		}
+	}
+	return !isRead
 }
 
 // corrected says that the past has just been corrected, so that earlier answers no longer bind.
@@ -343,6 +359,8 @@ type held struct {
 	times   []int64
 	holes   []model.Span
 	scrapes []storedScrape
+	// beforeSlots has the true scrapes from before the exporter had slots, as in a relay's backlog. They can have its queue.
+	beforeSlots []storedScrape
 	// counted has those of the times that are not retracted.
 	counted []int64
 }
@@ -448,6 +466,9 @@ func (f *federation) gather(h *held, s *source, r *client.SourceReadings) error 
 				if metrics, isOwn = s.gave(t, run.Scrapes[i]); isOwn && wasTaken {
 					h.scrapes = append(h.scrapes, storedScrape{r.Machine, r.Term, t, metrics})
 				} else {
+					if isOwn {
+						h.beforeSlots = append(h.beforeSlots, storedScrape{r.Machine, r.Term, t, metrics})
+					}
 					_, isOfClone = clone.gave(t, run.Scrapes[i]) // or a relay's, from before it had slots
 					series, _ := run.Scrapes[i].List.Series()    // only for the message
 					value = fmt.Sprintf("%v for %q", value, series[:min(12, len(series))])

@@ -59,7 +59,7 @@ type group struct {
 }
 
 // groupAmong is newGroup for one of several. A target that has no rack or zone could give series with any, so it is a source of
-// those groups too, and their levels may begin with it.
+// those groups too, and their levels begin with it.
 func groupAmong(q client.Query, all map[string][]strand, name string, strands []strand) group {
 	g, values := newGroup(q, strands), strings.Split(name, "/")
 	if !slices.Contains(q.By, "rack") && !slices.Contains(q.By, "zone") {
@@ -74,13 +74,16 @@ func groupAmong(q client.Query, all map[string][]strand, name string, strands []
 		})
 		if reached == name {
 			g.start.From = min(g.start.From, newGroup(q, slices.DeleteFunc(slices.Clone(others), strand.isAlwaysStream)).start.From)
+			g.start.To = min(g.start.To, newGroup(q, slices.DeleteFunc(slices.Clone(others), strand.mayBeStream)).start.To)
 		}
 	}
 	return g
 }
 
+func (s strand) mayBeStream() bool { return s.listedAs() == s.metric }
+
 func (s strand) isAlwaysStream() bool {
-	return s.listedAs() == s.metric && (s.metric != queue || !s.machine.cedesQueue)
+	return s.mayBeStream() && (s.metric != queue || !s.machine.cedesQueue)
 }
 
 func newGroup(q client.Query, strands []strand) group {

@@ -1,7 +1,9 @@
 package chaos
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -41,6 +43,9 @@ func (f *federation) revive(m *machine) {
 	m.off[len(m.off)-1].To = model.Floor(now(), step)
 	m.excuse(unclear, "the machine starts", model.Span{From: now(), To: now() + 2*step})
 	m.excuse(unclear, reviving, from(now()))
+	for _, s := range m.sources {
+		s.dropExcuses(offAndUnknown)
+	}
 	m.changes = append(m.changes, from(now()))
 	f.correcting, f.changed[m] = true, true
 }
@@ -115,17 +120,31 @@ func (f *federation) admitDoubles() {
 	}
 }
 
+// vouchForRefused does as the refused questions ask, if a clone has ended before a full quota let it take a name.
+// Only its spool knew of it, so the operator gives it up.
+func (f *federation) vouchForRefused(clone *feeder) {
+	ctx, cancel := context.WithTimeout(context.Background(), healWithin)
+	defer cancel()
+	if err := f.checkTotals(ctx); errors.As(err, new(broken)) {
+		f.fail(err)
+	} else if err != nil && strings.Contains(err.Error(), "--refused-at") {
+		f.operate("machines", "vouch", "--refused-at", clone.site, "--yes")
+		clone.machines[0].known = false
+	}
+}
+
 // endClones switches them off, lets the originals find a name, and retires the names that are then silent.
 func (f *federation) endClones() {
 	for _, p := range f.clones {
-		if f.refusedSince != 0 { // it could declare nothing until the quota was freed
-			f.wait(time.Duration(heardWithin) * time.Millisecond)
-		}
+		wasRefused := f.refusedSince != 0 && now() < f.heardAt(p)
 		p.kill()
 		twin := p.machines[0]
 		twin.life.To = model.Ceil(now(), step)
 		twin.excuse(unclear, "the machine stops", model.Span{From: now() - step, To: now() + 2*step})
 		f.wait(30 * time.Second)
+		if wasRefused {
+			f.vouchForRefused(p)
+		}
 		f.eventually(settleWithin, f.checkTotals)
 		f.admitDoubles()
 		f.wait(time.Minute)

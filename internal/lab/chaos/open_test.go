@@ -14,7 +14,7 @@ import (
 const mostSchedules = 30
 
 // TestOpenFailuresStillShow plays the lists that are known to fail. The first line of each names the promise.
-// A line "# Or:" names another that some schedules break first.
+// A line "# Or:" has the whole of another failure, which some schedules meet first.
 func TestOpenFailuresStillShow(t *testing.T) {
 	for _, path := range keptLists("testdata/open/*.list") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
@@ -25,7 +25,7 @@ func TestOpenFailuresStillShow(t *testing.T) {
 			}
 			isNamed := func(failure string) bool { return strings.HasPrefix(string(text), "# "+promiseOf(failure)+"\n") }
 			isOther := func(failure string) bool {
-				return !isNamed(failure) && !anySeedMayEndWith(failure) && !strings.Contains(string(text), "\n# Or: "+promiseOf(failure)+"\n")
+				return !isNamed(failure) && !anySeedMayEndWith(failure) && !strings.Contains(string(text), "\n# Or: "+failure+"\n")
 			}
 			var o outcome
 			for next := *schedule; next < *schedule+mostSchedules; next++ {

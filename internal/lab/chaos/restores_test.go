@@ -96,7 +96,7 @@ func (f *federation) isTooLate(b *backup) bool {
 	})
 }
 
-const forgotten = "nobody knows that it ran"
+const forgotten, offAndUnknown = "nobody knows that it ran", "only its spool knows that it ran, and it is off"
 
 // fallBack notes what may be lost for good when the archive has no more than a backup.
 func (f *federation) fallBack(b *backup) {
@@ -110,9 +110,12 @@ func (f *federation) fallBack(b *backup) {
 			f.changed[m] = true
 			m.loseLabels(b, p)
 			f.loseAcknowledged(p, m, b)
-			if !b.known[m] && (p.spoolMade > m.life.From+step || p.isOff()) {
-				m.known = m.known && !p.isOff()
+			if !b.known[m] && p.spoolMade > m.life.From+step {
 				m.excuse(unclear, forgotten, from(m.life.From))
+			}
+			if !b.known[m] && p.isOff() {
+				m.known = false
+				m.excuse(unclear, offAndUnknown, model.Span{From: m.life.From, To: now()})
 			}
 			m.excuseReselections(b.healed - 2*step)
 			for i, r := range m.reselections {

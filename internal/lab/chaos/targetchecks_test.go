@@ -22,15 +22,28 @@ func (s *source) isShown(t int64) bool {
 }
 
 // hidesBreach tells whether a hole in some time may hide a scrape beyond its limits, for which no bound can allow.
-func (s *source) hidesBreach(span model.Span) bool {
+func (s *source) hidesBreach(span model.Span) bool { return len(s.hiddenBreaches(span)) > 0 }
+
+// hiddenBreaches returns the steps in which one may.
+func (s *source) hiddenBreaches(span model.Span) (steps []int64) {
 	for _, m := range s.moods {
 		for t := max(m.From, span.From); t < min(m.To, span.To) && breaksLimit(m.kind); t += step {
 			if !s.isShown(t) || s.excused(vague, stepOf(t)) {
-				return true
+				steps = append(steps, t)
 			}
 		}
 	}
-	return false
+	return steps
+}
+
+func (g group) hiddenBreaches(span model.Span) map[*source][]int64 {
+	all := map[*source][]int64{}
+	for _, s := range g.strands {
+		if steps := s.hiddenBreaches(span); len(steps) > 0 {
+			all[s.source] = steps
+		}
+	}
+	return all
 }
 
 // hasUnknown tells whether a scrape in some time may have a value that is not finite.
@@ -89,7 +102,7 @@ type storedScrape struct {
 
 // timesWith returns those of the scrapes that have a metric.
 func (h *held) timesWith(metric string) (times []int64) {
-	for _, stored := range h.scrapes {
+	for _, stored := range slices.Concat(h.beforeSlots, h.scrapes) {
 		if slices.Contains(stored.metrics, metric) {
 			times = append(times, stored.time)
 		}
