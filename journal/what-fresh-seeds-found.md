@@ -115,3 +115,22 @@ Somebody else agreed to each of these changes to the world, but for that of 9311
 | 932269 | An agent began and was retired after the last backup, and is off | Nobody need list it |
 
 The reviewer calls two of these slightly too wide, and they are not mended: the earlier start of a group is only optional, and the last excuse outlasts the agent's return.
+
+## A third run
+
+These thirteen failed at 63b5a04f. Each was shrunk.
+
+| seeds | cause | state |
+|---|---|---|
+| 940571 | [A reset ended a new stream](bugs/reset-ends-a-new-stream.md) | fixed |
+| 940840 | [A restore leaves out a planned term](bugs/restore-gives-a-plans-labels-to-a-later-term.md) | open after one attempt. A bug beside it is fixed |
+| 940063 | A relay gets a label and is stopped at once, as in the list `idle-relay-forgets-when-its-flags-changed` | known already |
+| 940312 | An agent gets a label before a planned term. The figure is right, but has the stand-in's name | known already |
+| 940743 | An agent gets a label just before the term of a new period, and so a stand-in | known already |
+| 940747 | A write token's labels change twice in 7 s, and the first get a stand-in | known already, but here the link is up |
+| 940620, 940680 | [A handover sets samples aside](bugs/handover-sets-readings-aside.md), here behind an HA pair | open |
+| 940326 | [A new spool sets a scrape aside](bugs/new-spool-after-two-losses-sets-a-scrape-aside.md) | open |
+| 940727 | [An admission is refused](bugs/renamed-clone-cannot-be-admitted.md) | open |
+| 940521 | [A new site wakes no wait](bugs/new-site-wakes-no-wait.md) | open |
+| 940538 | The world: after `start a2`, `fill-quota` and 42 s, its operator takes back on a machine that the quota has kept out of the inventory. The command rightly says so | not mended |
+| 940078 | The world: an agent's new target is refused at the quota, and the agent is retired for good. The refusal of questions names `vouch --refused-at` for a producer that is gone, and the operator never runs that | not mended |

@@ -247,6 +247,7 @@ func (e *entry) cut(m *Machine, extents map[model.SourceID]Extent) *Machine {
 	}
 	next := m.clone()
 	next.ID, next.TermsBefore, next.Since, next.Streams, m.End = 0, m.Term(), since, nil, since
+	m.Amended = e.base.Version + 1 // so a stream from a sender that has not seen this end goes on
 	for i := range m.Streams {
 		s := &m.Streams[i]
 		if s.End <= max(now, since) {

@@ -113,3 +113,19 @@ func TestTheListingAfterAnyResetCanBeDeclared(t *testing.T) {
 		t.Errorf("only %d terms were cut", cuts)
 	}
 }
+
+func TestAStreamWhoseSenderHasNotSeenAResetGoesOnAfterIt(t *testing.T) {
+	s := withPast(t, founded("a", "b", "c"))
+	m, seen := s.Machine("m"), s.Version
+	change, err := s.Reset("m", now, map[model.SourceID]Extent{model.NewSourceID(m.Streams[0].Metric, m.ID): {Kept: slots(0, 20).To, Ahead: true}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	added := wire.Machine{Name: "m", Term: 1, Streams: map[string]wire.Stream{"b": {Period: wire.Second, Start: new(slots(0, 10).To)}}}
+	if s, err = declare(t, s.Apply(change), &wire.Declaration{Backdate: true, Seen: seen, Machines: []wire.Machine{added}}); err != nil {
+		t.Fatal(err)
+	}
+	if latest := s.Describe(s.Machine("m")); latest.Term != 2 || latest.Streams["b"].Period == 0 {
+		t.Errorf("the latest term is %+v", latest)
+	}
+}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -110,7 +111,7 @@ func (e *Service) gather(ctx context.Context, r *Request, held *memory.Reservati
 func (e *Service) gatherOn(
 	ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation,
 ) (*render.Answer, error) {
-	if err := p.checkOneName(r, q); err != nil {
+	if err := cmp.Or(p.checkOneName(r, q), p.checkHandovers(r, q)); err != nil {
 		return nil, err
 	}
 	guessing := *q

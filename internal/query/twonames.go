@@ -63,7 +63,7 @@ func (p *plan) checkSeams(grid *model.Grid, partial bool, together func(a, b *ca
 		for _, other := range families[owners[part.Machine.Name]] {
 			seam, shared := seamInBucket(grid, part, other)
 			switch {
-			case !shared || !together(part.Machine, other.Machine):
+			case !shared || part.Machine.Name == other.Machine.Name || !together(part.Machine, other.Machine):
 			case !partial:
 				return errTwoNames(owners[part.Machine.Name], part.Machine.Name, seam)
 			default:
@@ -74,11 +74,8 @@ func (p *plan) checkSeams(grid *model.Grid, partial bool, together func(a, b *ca
 	return nil
 }
 
-// seamInBucket returns an end of a part's life, if one cell has both the part and another name's source beyond that.
+// seamInBucket returns an end of a part's life, if one cell has both the part and another source beyond that.
 func seamInBucket(q *model.Grid, part, other catalog.Source) (seam int64, _ bool) {
-	if part.Machine.Name == other.Machine.Name {
-		return 0, false
-	}
 	first, end := q.Overlapping(model.Span{From: part.Start, To: part.End})
 	lives := func(from, to int64) bool { return max(from, other.Start) < min(to, other.End) }
 	switch {

@@ -52,13 +52,15 @@ func (r *restorer) placeKnown(ctx context.Context, m terms, homes []string) erro
 	return r.placeTerms(ctx, m, homes, dropped)
 }
 
-// putBefore makes the archive's machine follow the terms that had begun at the backup.
+// putBefore makes the archive's machine follow the backup's terms, without the planned ones that it has overtaken.
 func (r *restorer) putBefore(ctx context.Context, m placed) error {
-	m.terms = slices.DeleteFunc(slices.Clone(m.terms), r.wasPlanned)
-	if len(m.terms) == 0 {
+	if r.wasPlanned(m.terms[0]) {
 		return nil
 	}
-	if err := r.place(ctx, wire.Restore{Refit: true, Follows: r.header.Began}, m); err != nil {
+	err := r.place(ctx, wire.Restore{Refit: true, Follows: r.header.Began}, m)
+	if disagrees(err) && r.wasPlanned(*m.last()) {
+		return r.putBefore(ctx, placed{m.terms[:len(m.terms)-1], m.as})
+	} else if err != nil {
 		return err
 	}
 	if err := r.list(ctx, m.as); err != nil {

@@ -150,6 +150,10 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 		q.By = append([]string{"machine"}, q.By...)
 		return f.ask(ctx, node, q, to)
 	}
+	if q.Over != "" && q.Metric == queue && isRefusedForHandover(ctx, node, err) {
+		q.Over, q.Then = "", "max"
+		return f.ask(ctx, node, q, to)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -49,6 +49,24 @@ func (f *federation) isRefusedForTwoNames(refusal error) bool {
 	})
 }
 
+// isRefusedForHandover tells whether a refusal names a machine whose queue has been both a stream and a series.
+func isRefusedForHandover(ctx context.Context, node *client.Client, refusal error) bool {
+	if refusal == nil || !strings.Contains(refusal.Error(), "goes between a stream and series") {
+		return false
+	}
+	listing, err := node.Machines(ctx, "")
+	if err != nil {
+		return false
+	}
+	hasStream := func(term client.Machine) bool { return term.Streams[queue].Period != 0 }
+	for name, terms := range termsByName(listing) {
+		if strings.Contains(refusal.Error(), fmt.Sprintf("of machine %q ", name)) {
+			return slices.ContainsFunc(terms, hasStream) && slices.ContainsFunc(terms, hasQueueAsSeries)
+		}
+	}
+	return false
+}
+
 // retireRestoredSpares does as lacuna status asks with the spare names that were in doubt at a backup, and whose ends are lost
 // with their spool. No backup is made beside a clone, so only false readings can have caused them.
 func (f *federation) retireRestoredSpares(b *backup) {

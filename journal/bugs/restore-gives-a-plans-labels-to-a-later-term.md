@@ -1,0 +1,16 @@
+# A restore gave a planned term's labels to a later term (partly open)
+
+**Found by** a list that we wrote by hand while tracing seed 940840, at 63b5a04f.
+
+**Showed as.** A backup had a planned term. After that term's time, the archive and the spool were lost, and the agent declared its machine with another label.
+`restore --one-machine` said that it kept that declaration, but the machine counted under the planned term's labels, in complete answers.
+
+**Cause.** The archive's term was put after only those that had begun at the backup. It so got the planned term's number, and was then taken for that one.
+
+**Fix** (`putBefore`). It follows all terms of the backup that it can. A planned one is left out only if the archive refuses that, which costs a request for each.
+
+**Test.** The list of this name in `internal/lab/chaos/testdata`.
+
+**Still open** is the seed itself, `testdata/open/overtaken-plan-ends-a-resumed-target.list`. There the new declaration begins no later than the planned term, which must be left out.
+A target had resumed in it early, so the streams of the term before end a slot too soon, and that slot passes for a pause.
+We took those ends off in `putBefore`. The list failed as before, so we undid that. Probably `placeTerms` brings the ends back, since it declares the backup's terms again.
