@@ -130,7 +130,7 @@ These thirteen failed at 63b5a04f. Each was shrunk.
 | 940747 | A write token's labels change twice in 7 s, and the first get a stand-in | known already, but here the link is up |
 | 940620, 940680 | [A handover sets samples aside](bugs/handover-sets-readings-aside.md), here behind an HA pair | open |
 | 940326 | [A new spool sets a scrape aside](bugs/new-spool-after-two-losses-sets-a-scrape-aside.md) | open |
-| 940727 | [An admission is refused](bugs/renamed-clone-cannot-be-admitted.md) | open |
+| 940727 | [An admission is refused](bugs/renamed-clone-cannot-be-admitted.md) | its shrunk list passes now, for a reason that is not traced |
 | 940521 | [A new site wakes no wait](bugs/new-site-wakes-no-wait.md) | open |
 | 940538 | The world: after `start a2`, `fill-quota` and 42 s, its operator takes back on a machine that the quota has kept out of the inventory. The command rightly says so | not mended |
 | 940078 | The world: an agent's new target is refused at the quota, and the agent is retired for good. The refusal of questions names `vouch --refused-at` for a producer that is gone, and the operator never runs that | not mended |

@@ -1,4 +1,4 @@
-# A renamed agent's first readings cannot be admitted (open)
+# A renamed agent's first readings cannot be admitted (a lead)
 
 **Found by** the seeded world at 63b5a04f, with seed 940727.
 
@@ -9,4 +9,4 @@ and refused the earlier ones: "since … is not after term 1 began".
 
 **Fix.** None has been tried.
 
-**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail.
+**Test.** None. Its shrunk list failed at e67770d0 and passes at 98d58adb, and we have not shown that this is more than timing.
