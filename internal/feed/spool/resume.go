@@ -62,7 +62,7 @@ func (d *declarer) planResumptions(asks []*ask) error {
 				d.offerResumption(a, source, next, source.target)
 			}
 			for _, seen := range source.seen {
-				if seen.grade == scraped && source.displacedAt(seen.From) == nil {
+				if seen.grade == scraped && source.displacedAt(seen.From) == nil && !source.isSeenFrom(seen.From, latest.Streams[source.Metric].Target) {
 					d.offerResumption(a, source, seen.From, seen.target)
 				}
 			}
@@ -93,6 +93,14 @@ func (d *declarer) planResumptions(asks []*ask) error {
 		d.advanceHandover(a)
 	}
 	return nil
+}
+
+// isSeenFrom tells whether a sighting of a listed target begins in a slot. A scrape that was open at a change of selectors is one of
+// both targets. Only its entry may then displace the listed one, or the two would take turns.
+func (s *Source) isSeenFrom(slot int64, listed *client.Target) bool {
+	return slices.ContainsFunc(s.seen, func(seen sighting) bool {
+		return seen.grade == scraped && seen.From == slot && seen.target.shape == shapeOf(listed)
+	})
 }
 
 // putOffPeriods leaves new periods to the next term, since the scrapes that wait were numbered at the old ones.
