@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
@@ -16,10 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-type (
-	asStored       struct{}
-	correctionsKey struct{}
-)
+type asStored struct{}
 
 // AsStored returns a context whose questions pay no heed to voids. It is not for expressions.
 func AsStored(ctx context.Context) context.Context { return context.WithValue(ctx, asStored{}, true) }
@@ -87,40 +83,4 @@ func nameOnce(entries []wire.Correction) []wire.Correction {
 		return cmp.Or(rank[a.Kind]-rank[b.Kind], cmp.Compare(b.Made, a.Made), cmp.Compare(a.ID, b.ID))
 	})
 	return named[:min(len(named), wire.MaxNamedCorrections)]
-}
-
-// Corrections gathers those that touch any of several questions. The zero value is ready.
-type Corrections struct {
-	mu      sync.Mutex
-	entries map[wire.Correction]bool
-}
-
-// In returns a context for those questions.
-func (c *Corrections) In(ctx context.Context) context.Context {
-	return context.WithValue(ctx, correctionsKey{}, c)
-}
-
-// Named returns them as an answer names them.
-func (c *Corrections) Named() []wire.Correction {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return nameOnce(slices.Collect(maps.Keys(c.entries)))
-}
-
-func noteCorrections(ctx context.Context, entries []wire.Correction) {
-	if len(entries) == 0 {
-		return
-	}
-	c, gathers := ctx.Value(correctionsKey{}).(*Corrections)
-	if !gathers {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.entries == nil {
-		c.entries = map[wire.Correction]bool{}
-	}
-	for _, entry := range entries {
-		c.entries[entry] = true
-	}
 }

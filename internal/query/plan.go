@@ -133,7 +133,8 @@ const sharedDays = 3
 const mostBehind = 64
 
 // renew replaces a plan whose inventory the replicas may have forgotten, as they do during a long question
-// of several passes. A later pass may then see more sources and groups than an earlier one.
+// of several passes. A later pass may then see more sources, groups and retractions than an earlier one. After any other
+// correction that touches it, the question begins again.
 func (e *Service) renew(ctx context.Context, p *plan) error {
 	revision, used := p.snapshot.Revision, p.used
 	p.used = true
@@ -143,6 +144,9 @@ func (e *Service) renew(ctx context.Context, p *plan) error {
 	fresh, err := p.again()
 	if err != nil {
 		return err
+	}
+	if used && !onlyWidens(fresh.corrections, p.corrections) {
+		return &staleError{}
 	}
 	if len(p.undeclared) > 0 { // which the earlier passes lack
 		fresh.undeclared = p.undeclared
@@ -192,9 +196,11 @@ func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, 
 		}
 		p.final, p.again = round > 0, again
 		notePlan(ctx, s, reach, p)
+		noteInBasis(ctx, func(b *Basis) { b.planned = p.snapshot })
 		var stale *staleError
 		if err := run(p); !errors.As(err, &stale) {
 			noteCorrections(ctx, p.corrections)
+			e.noteAnswered(ctx, asker, s, p.snapshot)
 			return err
 		}
 		if err := e.catchUp(ctx, stale); err != nil {
@@ -271,16 +277,8 @@ func (e *Service) plan(
 		if err := awaitSlotToPlan(ctx, snapshot, matchers, (s.To-s.From)/model.Day); err != nil {
 			return nil, err
 		}
-		narrowed, err := e.Narrow(ctx, asker, snapshot, matchers, nil)
+		p, err := e.selectOn(ctx, asker, s, matchers, snapshot)
 		if err != nil {
-			return nil, err
-		}
-		p := &plan{snapshot: snapshot, selected: selectStreams(ctx, s, snapshot, narrowed)}
-		p.cachedByAll = s.From >= e.Now().UnixMilli()-sharedDays*model.Day
-		for _, selected := range p.selected {
-			p.sources += len(selected.Sources)
-		}
-		if err := e.addTargets(ctx, asker, p, s.Metric, matchers); err != nil {
 			return nil, err
 		}
 		if expired != nil && ctx.Value(toleranceKey{}) != listDoubt { // a list takes each source from its own horizon
@@ -300,12 +298,29 @@ func (e *Service) plan(
 			p.corrections, err = e.touching(ctx, asker, s, matchers, snapshot)
 			return p, err
 		case refreshed:
+			e.noteAnswered(ctx, asker, s, snapshot)
 			return nil, cmp.Or(e.checkAllVoided(ctx, asker, s, matchers, snapshot), noMatch(ctx, s, matchers, snapshot))
 		}
 		if err := e.refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// selectOn begins a plan with the sources that an inventory has for a selection.
+func (e *Service) selectOn(
+	ctx context.Context, asker string, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot,
+) (*plan, error) {
+	narrowed, err := e.Narrow(ctx, asker, snapshot, matchers, nil)
+	if err != nil {
+		return nil, err
+	}
+	p := &plan{snapshot: snapshot, selected: selectStreams(ctx, s, snapshot, narrowed)}
+	p.cachedByAll = s.From >= e.Now().UnixMilli()-sharedDays*model.Day
+	for _, selected := range p.selected {
+		p.sources += len(selected.Sources)
+	}
+	return p, e.addTargets(ctx, asker, p, s.Metric, matchers)
 }
 
 func (e *Service) decided(ctx context.Context, metric string, matchers catalog.Matchers, to int64) (*inventory.Snapshot, error) {

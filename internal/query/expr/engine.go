@@ -174,9 +174,9 @@ type evaluation struct {
 	*Engine
 	Request
 	Notes
-	ctx      context.Context
-	now      int64
-	touching *query.Corrections
+	ctx   context.Context
+	now   int64
+	basis *query.Basis
 	// held is the memory of the vectors in hand, and shared those of the leaves that the expression repeats.
 	held   int64
 	shared map[sharedKey]vector
@@ -202,9 +202,9 @@ func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
 	if r.Expr != nil && goesByLabels(r.Expr) {
 		ctx = query.ByLabels(ctx)
 	}
-	touching := new(query.Corrections)
+	basis := new(query.Basis)
 	return &evaluation{
-		Engine: g, Request: r, ctx: touching.In(ctx), touching: touching, now: now().UnixMilli(),
+		Engine: g, Request: r, ctx: basis.In(ctx), basis: basis, now: now().UnixMilli(),
 		shared: map[sharedKey]vector{}, found: map[string]bool{}, labelled: map[string]bool{},
 	}
 }
@@ -213,13 +213,37 @@ func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
 // *[wire.Error], or are those of ctx.
 func (g *Engine) Evaluate(ctx context.Context, r Request) (*Result, error) {
 	e := g.begin(ctx, r)
-	result, err := e.evaluate()
+	result, err := e.evaluateOneState()
 	if err != nil {
 		return nil, e.explain(err)
 	}
 	result.Notes = e.Notes
-	result.Corrections = e.touching.Named()
+	result.Corrections = e.basis.Corrections()
 	return result, nil
+}
+
+const (
+	// Declarations and retractions may never pause, so only the first strictTries are given up for them.
+	strictTries = 2
+	mostTries   = 10
+)
+
+// evaluateOneState starts again if a change that touches the expression came between two of its questions.
+func (e *evaluation) evaluateOneState() (*Result, error) {
+	for try := range mostTries {
+		result, err := e.evaluate()
+		check := e.basis.IsOneState
+		if try >= strictTries {
+			check = e.basis.BoundsOneState
+		}
+		if stands, failure := check(); stands || failure != nil {
+			return result, cmp.Or(err, failure)
+		}
+		if err := cmp.Or(e.ctx.Err(), e.forget()); err != nil {
+			return nil, err
+		}
+	}
+	return nil, wire.Unavailablef("what the expression selects was corrected during each of %d tries: ask again, or narrow it", mostTries)
 }
 
 // evaluate compiles on the node's own inventory, which the leaves' questions bring up to date. If the newer one gives
@@ -245,11 +269,27 @@ func (e *evaluation) evaluate() (*Result, error) {
 				return result, cmp.Or(err, refusal)
 			}
 		}
-		e.Notes = Notes{}
-		if err := e.hold(0); err != nil {
+		if err := e.forget(); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// forget drops what an attempt has gathered.
+func (e *evaluation) forget() error {
+	e.Notes = Notes{}
+	e.basis.Reset()
+	clear(e.found)
+	clear(e.labelled)
+	return e.hold(0)
+}
+
+// planned returns the inventory of the latest question, whose terms a void may have changed since.
+func (e *evaluation) planned() *inventory.Snapshot {
+	if snapshot := e.basis.Planned(); snapshot != nil {
+		return snapshot
+	}
+	return e.Inventory.Current()
 }
 
 func (e *evaluation) answer(p *program) (_ *Result, err error) {

@@ -80,7 +80,7 @@ func (r *reader) add(source *wire.SourceReadings) error {
 		r.paid += more
 	}
 	if source.Stored+source.Missing > 0 {
-		machine := reportedTerm(r.Inventory.Current(), source.Machine, source.Term)
+		machine := reportedTerm(r.planned(), source.Machine, source.Term)
 		r.current = r.seriesOf(
 			r.plan.labelsOf(&r.builder, machine, map[string]string{catalog.MachineLabel: source.Machine}),
 		)
@@ -120,7 +120,7 @@ func (r *reader) seriesOf(set labels.Labels) *history {
 
 // streamOf returns a machine's stream of the metric, or nil. The machine may be nil.
 func (r *reader) streamOf(machine *catalog.Machine) *catalog.Stream {
-	if metric, known := r.Inventory.Current().MetricID(r.span.Metric); known && machine != nil {
+	if metric, known := r.planned().MetricID(r.span.Metric); known && machine != nil {
 		if source, ok := machine.Source(metric); ok {
 			return source.Stream
 		}
@@ -171,13 +171,14 @@ func (g *Engine) Readings(ctx context.Context, request Request) (_ []Stored, end
 	}
 	if p.hasSeries() {
 		c.Notes = Notes{}
+		c.basis.Reset()
 		all, err = c.storedSeries(p, ends)
 	}
 	if err := cmp.Or(err, c.err); err != nil {
 		return nil, 0, Notes{}, c.explain(err)
 	}
 	slices.SortStableFunc(all, func(a, b Stored) int { return labels.Compare(a.Labels, b.Labels) })
-	c.Corrections = c.touching.Named()
+	c.Corrections = c.basis.Corrections()
 	return all, ends.First, c.Notes, nil
 }
 

@@ -161,7 +161,7 @@ func (e *evaluation) readGroups(p *plan, request query.Request, f filler) (vecto
 	if err := e.reserve(0, len(answer.Series), f.ends.Count); err != nil {
 		return nil, err
 	}
-	v, snapshot := make(vector, len(answer.Series)), e.Inventory.Current()
+	v, snapshot := make(vector, len(answer.Series)), e.planned()
 	return v, e.inRuns(len(v), f.ends.Count+2*labelPoints, func(from, to int) error {
 		var builder labels.ScratchBuilder
 		for i := from; i < to; i++ {
