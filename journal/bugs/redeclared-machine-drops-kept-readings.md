@@ -6,6 +6,18 @@
 
 **Cause.** Only unsent readings get a stand-in there, since a backup may yet bring the others. The spool does not learn that none will come.
 
-**Fix.** None yet; there was no time to try.
+**Fix** (`spool/redeclared.go`). All the remembered time before the new declaration and its history gets a stand-in. The kept readings go there, and the rest is a hole.
 
-**Test.** `TestOpenKeptReadingsAreNotSentToAMachineThatIsDeclaredOtherwise`, which is expected to fail.
+That alone made readings count twice, in two ways:
+
+| case | mend |
+|---|---|
+| A restore has brought the machine as `NAME@START` already | The spool looks that name up, and then gives only unsent readings a stand-in |
+| Such a restore comes afterwards. The spool has retracted the time only under `NAME` | The restore retracts from the stand-in the time of the readings that it brings (`backup/standins.go`). That covers the stand-ins of lost terms too |
+
+**Rejected.** Waiting for the vouch, which says that no backup will come. Totals would be wrong from the vouch until the spool had noticed it.
+
+**Cost.** Totals with both names stay incomplete, as beside any stand-in. If a backup comes after all, the stand-in is a hole beside it until it is voided.
+Kept readings from after the new declaration's start are still not sent: that is the administrator's word on their time, which stays a hole.
+
+**Test.** `TestKeptReadingsOfAMachineThatIsDeclaredOtherwiseCountOnce`. It replaces the expected failure. Without the restore's part, a late backup counted two slots twice.

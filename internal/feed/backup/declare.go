@@ -142,6 +142,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	}
 	err = r.list(ctx)
 	r.noteWider(takeBacks)
+	r.findStandIns()
 	return err
 }
 

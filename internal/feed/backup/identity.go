@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -43,9 +42,7 @@ func (t terms) counterpart(term *client.Machine) *client.Machine {
 }
 
 // alias returns the name for a machine whose own is another's.
-func (t terms) alias() string {
-	return t.name() + "@" + time.UnixMilli(*t[0].Start).UTC().Format("20060102T150405Z")
-}
+func (t terms) alias() string { return wire.Alias(t.name(), *t[0].Start) }
 
 func byMachine(entries []client.Machine) (machines []terms) {
 	for _, m := range entries {

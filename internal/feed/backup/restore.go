@@ -80,6 +80,8 @@ type restorer struct {
 	// known has those that are one with a machine of the archive, and apart those that are not with their namesakes.
 	known, apart map[string]bool
 	superseded   []Superseded
+	// standIns has the archive's for the terms that go under an alias.
+	standIns map[termName][]*client.Machine
 	// unplanned has the terms that were only planned at the backup, and are left out.
 	unplanned map[termName]bool
 	// firstSent is later than every reset that the backup has. See [wire.Write.FirstSent].
@@ -396,6 +398,9 @@ func (r *restorer) restorePieces(ctx context.Context, metric string, whole int64
 		if r.wouldGainTrust(s.Machine, name, source, from, overruns) {
 			r.leaveOutSource(name, s.Machine, errUntrustedPauses)
 			return nil
+		}
+		if err := r.retractFromStandIns(ctx, name, s.Runs); err != nil {
+			return err
 		}
 		term := r.target.machines[s.Machine].at(l.since)
 		if stream, found := expiredOutliers(&s, l, from); found && term != nil {

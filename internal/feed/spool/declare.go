@@ -57,6 +57,8 @@ type declarer struct {
 	sighted map[uint64][]sighting
 	// unsent is nil until [declarer.firstUnsent] is asked.
 	unsent map[name]int64
+	// aliased holds the machines that [declarer.findAliases] has found.
+	aliased map[string]bool
 	// awaited holds the machines that turned out to wait for terms; see [Spool.lostTerms].
 	awaited map[string][]client.Machine
 }

@@ -55,6 +55,13 @@ func (p *displacement) lostTerm() client.Machine {
 	return lost
 }
 
+// TakesReadingsOf tells whether a listed machine is a stand-in for readings with the name, the site and the labels of a term.
+func TakesReadingsOf(listed, term *client.Machine) bool {
+	labels := new(declarer).describeStandIn(term, 0).Labels
+	labels[LostTermLabel] = "true"
+	return listed.Site == term.Site && maps.Equal(listed.Labels, labels)
+}
+
 // checksum is that of the lost term's life; see [life.checksum].
 func (p *displacement) checksum(metric string) uint32 {
 	return (&life{Stream: p.Streams[metric], of: new(p.lostTerm())}).checksum(metric)
@@ -119,7 +126,7 @@ func waitsFrom(s client.Stream, ended int64) int64 {
 // also takes those that are admitted from the stretch before it. What was declared since the remembered listing stands.
 func (d *declarer) overtaken(was, listed []client.Machine) (parts []client.Machine) {
 	if isDeclaredOtherwise(listed, was) {
-		return d.unsentBefore(&listed[0], was)
+		return d.lostBefore(&listed[0], was)
 	}
 	was, listed = asAdmitted(was), asAdmitted(listed)
 	among := func(terms []client.Machine, m *client.Machine) bool {

@@ -1,23 +1,23 @@
 package spool_test
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/backup"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 )
 
 // loseAndDeclare loses the archive with no backup, and has an administrator declare the machine from a slot before its spool is back.
-func (r *recovery) loseAndDeclare(slot int64, labels map[string]string) {
+func (r *recovery) loseAndDeclare(slot int64, labels map[string]string, then ...func()) {
 	r.file = nil
-	r.lose(func() {
+	r.lose(slices.Insert(then, 0, func() {
 		r.amend(client.Machine{Site: "ayr", Start: r.at(slot), Labels: labels, Streams: map[string]client.Stream{"jobs": {Period: period, Hold: period}}})
-	})
+	})...)
 }
 
 // admitAll takes in the readings that wait before the start of any machine, until the spool is empty.
@@ -97,16 +97,51 @@ func TestAMachineThatIsDeclaredWithAnotherStartIsNoNamesake(t *testing.T) {
 	}
 }
 
-func TestOpenKeptReadingsAreNotSentToAMachineThatIsDeclaredOtherwise(t *testing.T) {
+func TestKeptReadingsOfAMachineThatIsDeclaredOtherwiseCountOnce(t *testing.T) {
 	t.Parallel()
-	r := newRecovery(t, true, false)
-	r.cutOff(2)
-	r.loseAndDeclare(8, map[string]string{"gpu": "h100"})
-	r.admitAll()
-	r.expectUnder("", 2, 1, 0)
-	held, err := r.archive.Readings(r.Context(), client.Selection{Metric: "jobs", Match: `{gpu=""}`, From: *r.at(0), To: *r.at(2)})
-	if err == nil && !slices.ContainsFunc(held.Sources, func(s client.SourceReadings) bool { return s.Stored+s.Missing > 0 }) {
-		err = errors.New("the kept readings are neither stored nor missing under their labels")
+	one, two := backup.Options{Merge: true, OneMachine: []string{"n1"}}, backup.Options{Merge: true, TwoMachines: []string{"n1"}}
+	for name, c := range map[string]struct{ early, late *backup.Options }{
+		"no backup": {}, "a late backup of one machine": {late: &one}, "a late one of two": {late: &two}, "an early one of two": {early: &two},
+	} {
+		for _, writeToken := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, write token %v", name, writeToken), func(t *testing.T) {
+				t.Parallel()
+				r := newRecovery(t, true, writeToken)
+				file := r.file.Bytes()
+				restore := func(o *backup.Options) {
+					if o != nil {
+						_, err := o.Restore(t.Context(), r.archive, bytes.NewReader(file), func(_, _ int64) {})
+						r.must(err)
+					}
+				}
+				r.saves(2)
+				r.cutOff(3)
+				r.loseAndDeclare(8, map[string]string{"gpu": "h100"}, func() { restore(c.early) })
+				r.admitAll()
+				if c.early == nil {
+					r.expectUnder("", 2, 1, 0)
+				}
+				waittest.Eventually(r, "the audit", r.Audit())
+				restore(c.late)
+				held, err := r.archive.Readings(t.Context(), client.Selection{Metric: "jobs", Match: `{gpu=""}`, From: *r.at(0), To: *r.at(4)})
+				r.must(err)
+				counts, want := [4]int{}, [4]int{1, 1, 1, 1}
+				for _, source := range held.Sources {
+					for _, run := range source.Runs {
+						for _, at := range run.Times {
+							if !slices.ContainsFunc(source.Tails, func(h client.Tail) bool { return h.Retracted() && h.From <= at && at < h.To }) {
+								counts[(at-r.origin)/period]++
+							}
+						}
+					}
+				}
+				if c.early != nil { // that is the tail of a machine which was said to be another
+					want[2] = 0
+				}
+				if counts != want {
+					t.Errorf("the slots have %v readings, want %v", counts, want)
+				}
+			})
+		}
 	}
-	knowntest.Open(t, "neither stored nor missing", err)
 }

@@ -77,6 +77,9 @@ func (d *declarer) restate(ctx context.Context) error {
 	if err := d.restateTails(ctx, losses); err != nil {
 		return err
 	}
+	if err := d.findAliases(ctx, losses); err != nil {
+		return err
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.noteRanInLost(refusals) // their last terms may have been ended for nothing
