@@ -82,8 +82,8 @@ func (d *declarer) awaitTerms(ctx context.Context, machine string, l loss, decla
 		d.cfg.Log.Error("the archive has lost a term of a machine, whose readings wait in the spool until an administrator runs "+mend,
 			"machine", machine)
 	})
-	for i := range l.terms {
-		if err := d.standInUntilListed(ctx, &l.terms[i]); err != nil {
+	for _, lost := range append(d.tailsBefore(machine, l), l.terms...) {
+		if err := d.standInUntilListed(ctx, &lost); err != nil {
 			return err
 		}
 	}
@@ -101,6 +101,20 @@ func (d *declarer) awaitTerms(ctx context.Context, machine string, l loss, decla
 		return nil
 	}
 	return err
+}
+
+// tailsBefore returns the remembered terms before the lost ones, with nothing but their lost tails; see [declarer.restateTails].
+func (d *declarer) tailsBefore(machine string, l loss) (terms []client.Machine) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, m := range d.remembered(machine) {
+		maps.DeleteFunc(m.Streams, func(name string, _ client.Stream) bool { return l.tails[name].Target == nil })
+		if m.Term < l.terms[0].Term && len(m.Streams) > 0 {
+			m.Since = new(countsFrom(&m))
+			terms = append(terms, m)
+		}
+	}
+	return terms
 }
 
 func (d *declarer) standInUntilListed(ctx context.Context, lost *client.Machine) error {
@@ -142,7 +156,7 @@ func (s *Spool) termReturned(ctx context.Context, archive *client.Client, in sta
 	defer d.mu.Unlock()
 	d.now, d.expired = d.presentOfArchive(), d.horizon
 	l := d.lostOf(machine)
-	if len(l.terms) > 0 && l.terms[0].Term <= in.Term || len(l.terms) == 0 && l.overtaken {
+	if len(l.terms) > 0 && l.terms[0].Term <= in.Term || len(l.terms) == 0 && l.overtaken || len(l.tails) > 0 {
 		return 0, nil
 	}
 	return *in.Machine.Start, nil

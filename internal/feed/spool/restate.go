@@ -89,6 +89,7 @@ func (d *declarer) restate(ctx context.Context) error {
 	}
 	for machine, family := range d.families(settled) {
 		d.displace(machine, family)
+		d.standInsSeen = d.standInsSeen && len(losses[machine].tails) == 0
 	}
 	d.rememberListings(settled)
 	return nil
