@@ -19,3 +19,18 @@ The argument ends as soon as any program has been told: each is then an ordinary
 | early-vouch-lacks-move | A machine moves after the last backup, and the restore is vouched for before its agent connects | It died at its old site | That agent's link, or repeating the move before the vouch |
 | `TestOpenATargetThatIsAwayPassesForRelabelled` | A second target of a job and instance begins while the first is silent | The target got new labels | The first one's backlog |
 | a twin that is first heard with new labels | One sender of a pair is reloaded before the relay has heard it | Two senders probe one instance under their own labels | The other twin's reload, which comes later |
+
+## What the fourth version did not record
+
+**Which machines a relay feeds** (`TestOpenTheLabelsOfAFourthVersionsRelayAreTrustedAfterARestore`). Its declarations name no feeder, and its requests no program. So a backup is the same for a relay's machine
+that then got other labels, and for a machine of any other program that then died. Until the relay connects, the restored archive gets nothing else in either.
+
+We tried to doubt every machine without a feeder. The test's question was then refused. But neither that relay nor a user's program ever says that it has been heard, so questions by label would stay refused after
+every sample had come. The second vouch that ends this would rest on no more than the first. We undid it. A relay that is upgraded marks its machines.
+
+**When its flags changed** (`TestOpenAnEarlierReleaseDoesNotDateItsFlags`). Of a declared machine, its spool has a checksum of the labels that were last applied. A start with others and no link leaves that as it is.
+So the spool is the same if the labels changed at a restart in its backlog, at the upgrade, or there and back.
+
+We tried to call the backlog's labels unknown wherever the checksum differs at the first start. That cannot see a change there and back. It also hits whoever changes a label with the upgrade while one reading is unsent,
+and [nothing ends that doubt](bugs/forgotten-labels-stay-unknown.md), so every question by label over that moment would be refused for good. `TestASpareNameIsRetiredUnderOtherFlags` failed too. We undid it.
+A change of site does leave a trace, since the spool begins a new epoch there. We have not tried to use that.

@@ -100,7 +100,8 @@ Sixteen more lists lie in `testdata/open`, each with a row in the known issues. 
 
 Seeds 931302, 931470, 932334 and 932502 gave wrong answers, and 931722 lacked scrapes. They or their shrunk lists pass at cf6de0c7, after changes to restores and flags, but we have not shown that this is more than timing.
 Seed 932931 is probably the world's fault: its copy begins one slot before a move. That is not mended.
-Seed 930598 now lacks a reading, which is not traced. Another left one slot unknown after a lost spool beside a stalled queue, but its shrunk list passes on 30 schedules.
+At 63b5a04f it shrinks to a move and a copy. The copy begins in the slot before the seam, and leaves that a hole under `NAME@TIME`. An `over` across it is then refused, and no answer is wrong.
+Seed 930598 shrinks to the open list `added-sum-waits-at-a-new-label`: its reading is not lost, but waits for `--whole-before`, as the relay's log says. Another left one slot unknown after a lost spool beside a stalled queue, but its shrunk list passes on 30 schedules.
 
 Somebody else agreed to each of these changes to the world, but for that of 931122:
 
