@@ -136,7 +136,7 @@ func (e *entry) endUnmatchedVoids() {
 			continue
 		}
 		for i, m := range slices.Backward(e.terms[1:]) {
-			if m.End > c.From && m.Since < c.To && !matchers.Match(m) {
+			if m.End > max(c.From, m.Since) && m.Since < c.To && !matchers.Match(m) {
 				ends[c.Void] = e.terms[i].End
 			}
 		}
