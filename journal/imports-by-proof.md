@@ -39,3 +39,13 @@ so only remarks count, and not a name or a unit that fills its column.
 The rule is the relay's, since changing that would have renamed running machines. Folding case or domains into the rule would have done so too, and `n1` and
 `n1.bmc` can be two machines. So those only raise a question. The archive's own list is the memory: two names that both have the metric are not asked about again.
 Comparing only within the metric was dropped, because an agent's `wn1` and an imported `wn1.example.org` would then split one machine's history unnoticed.
+
+## Two more tries, both undone
+
+26fdc769 told a total from a machine by its figures and not by its name. 39149762 let any name in a title pass that was not a listed place.
+Both ended refusals of plain files, and the first caught `GrandTotal`. An outside test of about 75 files then found that each had turned a stop into a wrong answer:
+
+- `all` or `sum` became a machine if it left out one host, was rounded, or stood alone.
+- "Measured in New Haven" and "Dates are Hawaiian" passed for UTC.
+
+A stop is the lesser fault, so we undid both. A next try should use the figures only to stop more files, and never to overrule a name.

@@ -6,6 +6,6 @@
 
 **Cause.** Names were split at dashes, and only those in lower case could be hosts.
 
-**Fix.** Such a name stops the import, unless it ends in `total`. The tester also showed that the lists of words miss `GrandTotal`, and a time that is headed `start_time`. Those were [mended later](total-under-another-name-becomes-a-machine.md).
+**Fix.** Such a name stops the import, unless it ends in `total`. The tester also showed that the lists of words miss `GrandTotal`, and a time that is headed `start_time`. That is open: the first lists caused this bug, so I did not lengthen them without a tester.
 
-**Test.** `TestATotalDoesNotBecomeAMachine`, which failed without it.
+**Test.** `TestATotalDoesNotBecomeAMachine`, which failed without it, and `TestOpenSomeTotalsAndSpacedValuesPassForReadings`.

@@ -11,4 +11,4 @@
 **Cost.** An uncommon word in lower case now asks for `--timezone` too. No rule can pass `# Load of Mercury` and stop `# Load of Houston` without a guess, since both are towns.
 The list was written with the test's comments at hand, so those say little about how many real ones pass.
 
-**Test.** `TestOnlyALineThatMayNameAZoneStopsAnImport` and `TestNoPlaceOrAbbreviationIsAPlainWord`. Three harmless comments that the first had lost are back. Names [pass again](name-in-a-title-stops-an-import.md) now, unless they stand where a place would.
+**Test.** `TestOnlyALineThatMayNameAZoneStopsAnImport` and `TestNoPlaceOrAbbreviationIsAPlainWord`. Three harmless comments that the first had lost are back, and five more are in `TestOpenACommentWithAnUnknownNameStopsAnImport`.

@@ -9,4 +9,4 @@
 **Fix.** Words in lower case pass, unless they name a zone, a country or a city of the tz database, or speak of clocks. Words with a capital must be known. Two lists of suspects alone read local times as UTC ([1](title-names-zone-read-as-utc.md), [2](title-with-city-or-offset-is-read-as-utc.md)).
 So a comment with an unknown name still asks for the zone, which is open. That missed small towns in lower case, so [now each word must be known](small-town-is-read-as-utc.md).
 
-**Test.** `TestOnlyALineThatMayNameAZoneStopsAnImport` and `TestUnitsInCapitalsHeadMeasurements`. Names in titles were [mended last](name-in-a-title-stops-an-import.md).
+**Test.** `TestOnlyALineThatMayNameAZoneStopsAnImport` and `TestUnitsInCapitalsHeadMeasurements`. `TestOpenACommentWithAnUnknownNameStopsAnImport` is expected to fail.

@@ -231,7 +231,7 @@ func (l *layout) under(header []string, row line, o *Options) (*layout, error) {
 	next := *l
 	next.header, next.headerFields = header, max(l.headerFields-l.width, 0)
 	if l.separator == ' ' && row.timeAt >= 0 {
-		next.header = spreadOverTime(slices.Clone(header), row, !slices.Equal(header, l.firstHeading) && row.mayHaveSplitValue())
+		next.header = spreadOverTime(slices.Clone(header), row)
 	}
 	next.width = len(next.header)
 	next.headerFields += next.width

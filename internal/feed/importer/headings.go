@@ -31,7 +31,7 @@ func isFigureWord(w string) bool {
 
 // isUnit tells whether a text says only what figures count, or how they are written.
 func isUnit(text string) bool {
-	return !strings.ContainsAny(text, "+−±") && !signedClock.MatchString(text) && !readingTown.MatchString(text) &&
+	return !strings.ContainsAny(text, "+−±") && !signedClock.MatchString(text) &&
 		!slices.ContainsFunc(strings.FieldsFunc(text, isNoLetter), func(w string) bool { return !isFigureWord(w) && !timeWord.MatchString(w) })
 }
 

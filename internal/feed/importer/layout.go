@@ -49,8 +49,6 @@ const linesSniffed = 100
 var (
 	timeHeading = regexp.MustCompile(`(?i)time|date|^(ts|t|ds|epoch|when|zeit|datum)$`)
 	dateHeading = regexp.MustCompile(`(?i)^(date|day|datum|tag|jour|fecha)$`)
-	// wholeTimeHeading needs no further name for the time of day.
-	wholeTimeHeading = regexp.MustCompile(`(?i)time|stamp|^(ts|when|(uhr)?zeit)$|_at$`)
 	// freeText heads a last column whose fields may have spaces and quotes in them.
 	freeText = regexp.MustCompile(`(?im)(^| )(command|cmd|args|message|comment)\s*$`)
 	// annotation begins a line above a header of InfluxDB's.
@@ -352,7 +350,7 @@ func (l *layout) align(rows []line) {
 		return
 	}
 	if l.separator == ' ' && rows[0].timeAt >= 0 {
-		l.header = spreadOverTime(l.header, rows[0], !slices.ContainsFunc(rows, rows[0].isProvedWholeBy))
+		l.header = spreadOverTime(l.header, rows[0])
 		widest = rows[0]
 	}
 	l.width = len(l.header)
@@ -392,8 +390,8 @@ func (l *layout) endsInFreeText() bool {
 }
 
 // spreadOverTime adds empty names to a header between spaces, where a time takes more fields of a row
-// than it has names. If a value maySplit into two fields, that could explain the count as well.
-func spreadOverTime(header []string, row line, maySplit bool) []string {
+// than it has names.
+func spreadOverTime(header []string, row line) []string {
 	fields := 1
 	for row.timeAt+fields < len(row.fields) && continuesTime(row.fields[row.timeAt+fields]) {
 		fields++
@@ -409,35 +407,10 @@ func spreadOverTime(header []string, row line, maySplit bool) []string {
 		}
 	}
 	at := row.timeAt + fields - lacking
-	if lacking <= 0 || lacking > fields || at > len(header) || headsPartOfTime(header, row.timeAt, at) ||
-		maySplit && mayHeadPartOfTime(header, row.timeAt, at) {
+	if lacking <= 0 || lacking > fields || at > len(header) || headsPartOfTime(header, row.timeAt, at) {
 		return header
 	}
 	return slices.Insert(header, at, make([]string, lacking)...)
-}
-
-// mayHaveSplitValue tells whether two fields of a row between spaces could be one number, such as 1 234.
-func (l line) mayHaveSplitValue() bool {
-	for i := 1; i < len(l.fields); i++ {
-		if isNumber(l.fields[i-1] + " " + l.fields[i]) {
-			return true
-		}
-	}
-	return false
-}
-
-// isProvedWholeBy tells whether another row has as many fields, none of which can be half a value.
-func (l line) isProvedWholeBy(other line) bool {
-	return len(other.fields) == len(l.fields) && !other.mayHaveSplitValue()
-}
-
-// mayHeadPartOfTime tells whether nothing shows that the name with some index heads a column after the time.
-func mayHeadPartOfTime(header []string, timeAt, i int) bool {
-	name := field(header, i)
-	if i >= len(header)-1 || consistsOf(name, isFigureWord) {
-		return false
-	}
-	return i == timeAt || !wholeTimeHeading.MatchString(header[i-1]) || headsZone(name) || continuesTime(name)
 }
 
 // headsPartOfTime tells whether the name with some index belongs over a time that begins at another, and so must not move.

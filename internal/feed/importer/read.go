@@ -50,10 +50,7 @@ func readFiles(ctx context.Context, o *Options, site *naming.Site, rows *sorter)
 	case err != nil:
 		return nil, err
 	case rows.total > 0:
-		if err := in.confirmOneSeries(); err != nil {
-			return nil, err
-		}
-		return in, in.confirmMachines(o, rows)
+		return in, in.confirmOneSeries()
 	case in.others != nil:
 		return nil, fmt.Errorf("the column %q names the metrics %q, and not %q: choose one with --where %s=NAME",
 			in.metricColumn, in.others, o.Metric, in.metricColumn)

@@ -193,7 +193,9 @@ func (t *table) isTotalRow(record []string, number int) (bool, error) {
 		if slices.ContainsFunc(t.filters, func(f filter) bool { return f.column == i }) {
 			continue
 		}
-		if t.namesTotal(field(record, i)) {
+		if total, err := t.namesTotal(field(record, i)); err != nil {
+			return false, fmt.Errorf("line %d: %w", number, err)
+		} else if total {
 			return true, nil
 		}
 	}

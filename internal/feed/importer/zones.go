@@ -32,8 +32,6 @@ var (
 		`reading|event|taken|seen|` +
 		`(uhr)?zeit(stempel|punkt)?|datum|heure|horodatage|fecha|hora|` +
 		`y+|m+|d+|h+|s+|f+|j+|t+|yyyymmdd|hhmm(ss)?|[mnu]s|(milli)?sec(onds?)?|am|pm|iso|8601|rfc|3339)$`)
-	// readingTown is where that word may be the town, and not what was read.
-	readingTown  = regexp.MustCompile(`[(\[]Reading\b|\bReading [Tt]ime\b`)
 	statedOffset = regexp.MustCompile(`(?i)(?:^|UTC ?|GMT ?|[ (\[])([-+−])(\d\d?)(?::?(\d\d))?(?:$|[)\]])`)
 	statedUTC    = regexp.MustCompile(`(?i)(^|[^\pL])(utc|gmt|z|zulu)($|[^\pL])`)
 	// mentionOfUTC has a denial, a slash before another name, or a sign and hours.
@@ -61,7 +59,6 @@ func zoneInHeading(heading string) headedZone {
 		return z
 	}
 	switch {
-	case readingTown.MatchString(bracketed.FindString(heading)):
 	case consistsOf(text, timeWord.MatchString):
 		return headedZone{}
 	case consistsOf(statedUTC.ReplaceAllString(text, " "), timeWord.MatchString):
