@@ -283,7 +283,7 @@ func TestAnEmptyTermElsewhereEndsNoVoidBySite(t *testing.T) {
 		h.declare(client.Machine{Name: "other", Site: "wick", Start: &h.from, Streams: fast})
 		h.write(client.Run{Machine: "other", Metric: "fast", Seq: 1, Time: h.from, Values: make([]float64, 3)})
 		h.declare(client.Machine{Name: "m", Term: 2, Since: new(h.minute(10)), Site: "wick"})
-		h.declare(client.Machine{Name: "m", End: new(h.minute(10))})
+		h.declare(client.Machine{Name: "m", Term: 2, End: new(h.minute(10))})
 		h.declare(client.Machine{Name: "m", Term: 3, Since: new(h.minute(20)), Site: "trial", Streams: fast})
 		h.write(client.Run{Machine: "m", Metric: "fast", Epoch: h.minute(20), Seq: 1, Time: h.minute(20), Values: make([]float64, 7)})
 		_, err := h.archive.Void(t.Context(), client.Void{Match: `{site="trial"}`, Reason: "x"})

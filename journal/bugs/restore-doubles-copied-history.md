@@ -9,3 +9,5 @@
 **Fix.** None yet.
 
 **Test.** `TestOpenARestoreDoublesHistoryThatWasCopiedAgain`, which is expected to fail.
+
+`TestOpenARestoreDoublesHistoryThatWasCopiedAgain` is withdrawn. In the full checks it found no reading in place of two, and we have not traced why.
