@@ -13,6 +13,9 @@ type Times struct {
 	Features int `json:"features,omitzero"`
 }
 
+// DatedFeatures is the least [Times.Features] with which an archive lets a write token date its sites' past.
+const DatedFeatures = 5
+
 // Horizons has the beginning of the oldest kept day, by their name, of the streams for which that is after the cluster's.
 type Horizons map[string]int64
 
