@@ -130,7 +130,7 @@ func runOn(t *testing.T, l list, schedule uint64) outcome {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, program, "-test.run=^TestPlay$", "-play", file)
-	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", schedule), "TMPDIR=.", "TZ=UTC"}
+	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", schedule), "TMPDIR=.", "TZ=UTC", "LACUNA_TESTS=full"}
 	cmd.Dir = folder // so that paths are the same in every run
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	log, err := cmd.CombinedOutput()
@@ -141,6 +141,9 @@ func runOn(t *testing.T, l list, schedule uint64) outcome {
 	}
 	if err != nil && o.isSound() {
 		o.failures = []string{err.Error()}
+	}
+	if len(log) == 0 && o.isSound() {
+		o.failures = []string{"the list was not played"}
 	}
 	return o
 }
