@@ -18,6 +18,6 @@ That alone made readings count twice, in two ways:
 **Rejected.** Waiting for the vouch, which says that no backup will come. Totals would be wrong from the vouch until the spool had noticed it.
 
 **Cost.** Totals with both names stay incomplete, as beside any stand-in. If a backup comes after all, the stand-in is a hole beside it until it is voided.
-Kept readings from after the new declaration's start are still not sent: that is the administrator's word on their time, which stays a hole.
+Kept readings from after the new declaration's start were still not sent, which was [a loss too](kept-readings-stay-out-after-a-declaration.md).
 
 **Test.** `TestKeptReadingsOfAMachineThatIsDeclaredOtherwiseCountOnce`. It replaces the expected failure. Without the restore's part, a late backup counted two slots twice.

@@ -97,6 +97,8 @@ type audit struct {
 	diverted map[uint64]*Source
 	// found says that the archive has lacked something, which calls for another look.
 	found bool
+	// doubtedUntil and redeclared are copies from the spool's state.
+	doubtedUntil, redeclared int64
 	// misfiled and doubted count the readings that lie in holes, and are not sent.
 	saved, misfiled, doubted int64
 }
@@ -179,8 +181,9 @@ func (a *audit) run(ctx context.Context) error {
 		a.cfg.Log.Warn("the archive had lost readings that it had acknowledged, and has them again", "readings", a.saved)
 	}
 	if a.misfiled > 0 {
-		a.cfg.Log.Error("the archive has lost readings, and now declares their time with another site, labels, period or hold, "+
-			"so they are not sent again, and stay a hole", "readings", a.misfiled)
+		a.found = true
+		a.cfg.Log.Error("the archive has lost readings and their term, so they stay a hole until you repeat the change "+
+			"with lacuna machines change --backdate", "readings", a.misfiled)
 	}
 	if a.doubted > 0 {
 		a.found = true
@@ -340,20 +343,21 @@ func (l *lack) has(f *keptFact) bool {
 	return at >= 0 && f.last() < l.holes[at].To && (!f.isMark() || f.time != l.holes[at].To || l.holes[at].isTail)
 }
 
-// isFilledBy tells whether the archive has the term under which a fact in one of the holes was filed.
-// A later term may have taken its time since, as when a newer backup is restored. If that has other slots, a reading gets
-// an epoch of its own.
-func (l *lack) isFilledBy(f *keptFact) bool {
+// isOutdatedFor tells whether the term in a fact's time is one that the fact's own term had replaced. Any other has the last word
+// on that time: it was declared since, or a newer backup has brought it.
+func (l *lack) isOutdatedFor(f *keptFact) bool {
 	term := termAt(l.terms, f.last())
-	if term.checksum != f.filed {
-		own := slices.IndexFunc(l.terms, func(t termHold) bool { return t.checksum == f.filed && t.seam == f.seam })
-		if own < 0 { // a scrape may still have to be set aside
-			return f.scrape != nil && term.shape != f.scrape.list.target.shape
-		}
-		if l.terms[own].period != term.period || l.terms[own].hold != term.hold {
-			f.epoch, f.seq, f.hold = f.time, 1, term.hold
-			return !f.isMark() && f.time >= max(term.seam, l.origin)
-		}
+	isOwn := func(t termHold) bool { return t.checksum == f.filed && t.seam == f.seam }
+	return term.checksum != f.filed && term.seam < f.seam && !slices.ContainsFunc(l.terms, isOwn)
+}
+
+// takes tells whether the term in a fact's time has room for it. Numbers mean nothing under another hold, so there a reading gets
+// an epoch of its own.
+func (l *lack) takes(f *keptFact) bool {
+	term := termAt(l.terms, f.last())
+	if term.checksum != f.filed && (term.hold != f.hold || f.isMark() && f.time%int64(term.period) != 0) {
+		f.epoch, f.seq, f.hold = f.time, 1, cmp.Or(term.hold, f.hold)
+		return !f.isMark() && f.time >= max(term.seam, l.origin)
 	}
 	return f.last() >= max(term.seam, l.origin) && (!f.isMark() || f.epoch >= l.origin)
 }
@@ -365,22 +369,28 @@ func (a *audit) destinationOf(f *keptFact) destination {
 	return destination{source: f.source}
 }
 
-// readies tells whether a fact is to be sent now, and renumbers one that goes to a stand-in.
-func (a *audit) readies(f *keptFact, isDoubted bool) bool {
+// readies tells whether a fact that was first sent at some time is to be sent now, and renumbers one that goes to a stand-in.
+func (a *audit) readies(f *keptFact, sent int64) bool {
 	to := a.destinationOf(f)
 	l := a.lacks[to]
 	if l == nil || f.time < a.expired || !l.has(f) {
 		return false
 	}
-	if isDoubted {
+	if sent < a.doubtedUntil {
 		a.doubted += flag(!f.isMark())
 		return false
 	}
 	if to.standIn != nil && a.diverted[f.source].hasListed(f) { // it was saved under labels that have turned out wrong
 		f.filed = l.terms[0].checksum
 	}
-	if !l.isFilledBy(f) {
-		a.misfiled += flag(!f.isMark() && termAt(l.terms, f.time).checksum != f.filed)
+	if f.scrape != nil && termAt(l.terms, f.time).shape != f.scrape.list.target.shape && l.isOutdatedFor(f) {
+		return true // it is still set aside
+	}
+	if l.isOutdatedFor(f) && sent > a.redeclared {
+		a.misfiled += flag(!f.isMark())
+		return false
+	}
+	if !l.takes(f) {
 		return false
 	}
 	if to.standIn == nil {
@@ -400,14 +410,15 @@ func (a *audit) readies(f *keptFact, isDoubted bool) bool {
 func (a *audit) fill(ctx context.Context) error {
 	var batch []acknowledged
 	a.mu.Lock()
-	size, doubted := 0, a.state.Doubted.Until
+	size := 0
+	a.doubtedUntil, a.redeclared = a.state.Doubted.Until, a.state.Redeclared
 	a.mu.Unlock()
 	err := a.each(func(value []byte) error {
 		write, err := decodeAcknowledged(value)
 		all := write.facts
 		write.facts = nil
 		for i := range all {
-			if a.findList(&all[i]) && a.readies(&all[i], write.sent < doubted) && a.fits(&all[i]) {
+			if a.findList(&all[i]) && a.readies(&all[i], write.sent) && a.fits(&all[i]) {
 				write.facts = append(write.facts, all[i])
 			}
 		}

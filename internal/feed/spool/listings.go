@@ -95,6 +95,7 @@ func (d *declarer) rememberListings(wanted func(machine string) bool) {
 		}
 		if stored, _ := d.log.Get(key); !bytes.Equal(stored, value) { // one that cannot be read is replaced
 			d.unsavedListings[key], size = value, size+len(value)
+			d.noteRedeclared(machine)
 		}
 		if size > 128<<10 { // a full disk cannot reuse a file that a large commit has made
 			save()

@@ -13,7 +13,8 @@ import (
 )
 
 // Somebody may declare a machine that the archive has lost before its spool is back, and so give it another start. The spool feeds
-// that machine, so all that it remembers applies. But if it was declared otherwise than it was, that stands from its start on.
+// that machine, so all that it remembers applies. But if it was declared otherwise than it was, that stands from its start on,
+// also for the kept readings of that time.
 
 // isDeclaredOtherwise tells whether a listing has another start than the remembered one, and begins with no term of that.
 // A first term that was left empty shows nothing.
@@ -21,6 +22,13 @@ func isDeclaredOtherwise(listed, was []client.Machine) bool {
 	return len(listed) > 0 && !continues(listed, was) && !slices.ContainsFunc(was, func(m client.Machine) bool {
 		return listed[0].Term < was[0].Term || m.Term == listed[0].Term && timeOf(&m).To != *m.Start && fits(&m, &listed[0])
 	})
+}
+
+// noteRedeclared is called as a machine's present listing takes the place of the remembered one.
+func (d *declarer) noteRedeclared(machine string) {
+	if was := d.remembered(machine); len(was) > 0 && isDeclaredOtherwise(d.known[machine], was) {
+		d.state.Redeclared = d.presentOfArchive()
+	}
 }
 
 // findAliases finds out which of the machines that are declared otherwise a restore has brought under another name.

@@ -145,3 +145,31 @@ func TestKeptReadingsOfAMachineThatIsDeclaredOtherwiseCountOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptReadingsFollowAnAdministratorsDeclarationOfTheirTime(t *testing.T) {
+	t.Parallel()
+	alike := client.Stream{Period: period, Hold: period}
+	for name, c := range map[string]struct {
+		start  int64
+		stream client.Stream
+	}{
+		"the same start": {0, alike}, "an earlier start": {-4, alike}, "a finer period": {-4, client.Stream{Period: period / 2, Hold: period / 2}},
+		"a longer hold": {-4, client.Stream{Period: period, Hold: 3 * period}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRecovery(t, true, true)
+			if c.start != 0 {
+				r.relabel(2, 2, "l4")
+			}
+			r.relists(2, 3)
+			r.file = nil
+			r.lose(func() {
+				r.amend(client.Machine{
+					Site: "ayr", Start: r.at(c.start), Labels: map[string]string{"gpu": "h100"}, Streams: map[string]client.Stream{"jobs": c.stream},
+				})
+			})
+			r.await("xxxx")
+		})
+	}
+}

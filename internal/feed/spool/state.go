@@ -25,6 +25,8 @@ type state struct {
 	// Setbacks counts the signs that the archive has gone back, or that another has taken its place.
 	Setbacks int   `json:"setbacks,omitzero"`
 	Doubted  doubt `json:"doubted,omitzero"`
+	// Redeclared is the archive's time when a machine was last found to be declared otherwise; see redeclared.go.
+	Redeclared int64 `json:"redeclared,omitzero"`
 	// Flags is a checksum of the site and the labels, which it has had since FlagsSince.
 	Flags      uint64      `json:"flags,omitzero,string"`
 	FlagsSince int64       `json:"flags_since,omitzero"`
