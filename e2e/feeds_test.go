@@ -191,12 +191,6 @@ func storedValues(r *client.Readings) (values []float64) {
 	return values
 }
 
-// awaitMend returns the flags for which the log asks.
-func (f *feeds) awaitMend() []string {
-	waittest.Eventually(f.t, "the log names a mend", func() bool { return f.mend() != nil })
-	return f.mend()
-}
-
 func (f *feeds) mend() []string {
 	text, err := os.ReadFile(f.log.Name())
 	must(f.t, err)

@@ -21,14 +21,14 @@ import (
 )
 
 var newSample = flag.String("sample", "",
-	"write what the program of -upgrade-from leaves on disk to a zip file, such as testdata/release-0db567d4.zip")
+	"write what the program of -upgrade-from leaves on disk to a zip file, such as testdata/release-448d370c.zip")
 
 func TestWriteASample(t *testing.T) {
 	if *newSample == "" {
 		t.Skip("runs only with -sample")
 	}
 	staged := t.TempDir()
-	program := needProgram(t, earlierProgram)
+	program := needEarlierProgram(t)
 	cluster, err := localcluster.Start(localcluster.Config{
 		Program: program, Nodes: 3, Dir: staged, Args: []string{"--retention", "forever"},
 	})

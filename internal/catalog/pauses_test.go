@@ -177,7 +177,13 @@ func TestOpenTermsDoubtFromAnUpgradeOrARestoreOn(t *testing.T) {
 			if got := kinds(next); got != want[p.states && !writesWithoutHold] || !next.Machine("m").Streams[0].Doubts(saved) {
 				t.Errorf("%s, %v: upgraded, it is %s, with %v", name, writesWithoutHold, got, next.Machine("m").Streams[0].Doubted())
 			}
-			if got := kinds(restoredFrom(t, s.Listing(nil).Machines)); got != want[p.states] {
+			listed := s.Listing(nil).Machines
+			for _, m := range listed { // as in a backup of that set of features
+				stream := m.Streams["a"]
+				stream.RequireHold = nil
+				m.Streams["a"] = stream
+			}
+			if got := kinds(restoredFrom(t, listed)); got != want[p.states] {
 				t.Errorf("%s, %v: restored, it is %s", name, writesWithoutHold, got)
 			}
 		}

@@ -84,14 +84,6 @@ func TestABacklogFromBeforeATermDoubtedHasItsTimeDoubtedFirst(t *testing.T) {
 	}
 }
 
-func TestNoTermRequiresAHoldBeforeTheUpgradeHasEnded(t *testing.T) {
-	s := withShorterHold(t, true)
-	s.Features = placement.CheckedFeatures
-	if got := writeThrough(t, s, s, true, unstated()); len(got.facts) != 1 || !strings.HasPrefix(doubtedMinutes(got.inventory), "5-") {
-		t.Errorf("saved %v, and doubted %s", got.facts, doubtedMinutes(got.inventory))
-	}
-}
-
 func TestAWriteWithoutAHoldDoesNotRelyOnADoubtThatWasTakenBack(t *testing.T) {
 	old := withShorterHold(t, false)
 	draft := old.Draft(*minute(600))

@@ -6,7 +6,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestTheHorizonOfOneNameHasTheGuardsOfTheClusters(t *testing.T) {
@@ -18,16 +17,14 @@ func TestTheHorizonOfOneNameHasTheGuardsOfTheClusters(t *testing.T) {
 		}
 	}
 	apply(inventory.Found("id", []placement.Node{{Name: "n1"}, {Name: "n2"}, {Name: "n3"}}, placement.NoHorizon))
-	for _, features := range []placement.Features{placement.ToldFeatures - 1, placement.ToldFeatures} {
-		c := s.Next()
-		c.Cluster, c.Metrics = s.Clone(), []string{"load"}[len(s.Metrics()):]
-		c.Cluster.Features = features
-		apply(c)
-		c, err := s.SetRetentionOf("load", 2*model.Day, true, nil)
-		if apply(c); wire.HasCode(err, wire.CodeUnavailable) != (features < placement.ToldFeatures) {
-			t.Fatalf("with the features %d, setting it gave %v", features, err)
-		}
+	c := s.Next()
+	c.Metrics = []string{"load"}
+	apply(c)
+	c, err := s.SetRetentionOf("load", 2*model.Day, true, nil)
+	if err != nil {
+		t.Fatal(err)
 	}
+	apply(c)
 	expect := func(after string, want int64) {
 		t.Helper()
 		if got := s.HorizonOf(1); got != want {

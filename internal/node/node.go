@@ -225,7 +225,7 @@ func (n *Node) run() error {
 		Cores: n.cfg.Cores, Memory: n.cfg.Memory, Founding: n.keeper.Founding(), TrustDisk: n.keeper.TrustsDisk(), MayForget: n.mayForget,
 		FS: n.reserve, Reads: &n.reads, Store: n.storeOptions(), Logger: n.log, Registerer: n.registry, Witness: witness{n.keeper},
 		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery, IndexAtOnce: n.cfg.SealAtOnce, Marker: n.keeper.Marker(),
-		Starved: n.starved, Upgraded: func() bool { return n.keeper.Current().Features >= placement.ToldFeatures },
+		Starved: n.starved,
 	})
 	if err != nil {
 		return err

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/placement"
-	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact/exacttest"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -163,45 +161,6 @@ func TestBoundsNeverMoveOutwardsByADigit(t *testing.T) {
 					}
 				}
 				before[i] = now
-			}
-		}
-	})
-}
-
-// roundedFiguresAt returns what the first scan gives during an upgrade, which is all that a node of the third version has.
-func (c *testCluster) roundedFiguresAt(rng *rand.Rand, r Request) []wire.Series {
-	n, ctx := pick(rng, c.nodes...), c.t.Context()
-	held := n.Account.Open(ctx, r.Asker)
-	defer held.Release()
-	q, err := r.question()
-	must(c.t, err)
-	var answer *render.Answer
-	must(c.t, n.withPlan(r.context(ctx), r.Asker, r.Selection(), r.reach(), func(p *plan) (err error) {
-		answer, err = n.runBy(ctx, methodScan, &r, q, p, held)
-		return err
-	}))
-	a, err := figuresOf(ctx, answer)
-	must(c.t, err)
-	return a.Series
-}
-
-func TestRoundedSharesGiveBoundsThatHold(t *testing.T) {
-	eachKindOfReading(t, func(t *testing.T, rng *rand.Rand, h *history, questions []Request) {
-		c := newCluster(t, 6)
-		c.save(h.cut(rng, c)...)
-		for _, r := range questions {
-			c.latest().Features = placement.ToldFeatures
-			want := c.figuresAt(rng, r)
-			c.latest().Features = placement.ToldFeatures - 1
-			for k, got := range c.roundedFiguresAt(rng, r) {
-				for j, lower := range want[k].Lower {
-					upper := want[k].Upper[j]
-					width := min(got.Upper[j]-got.Lower[j], 1)
-					if len(got.Rounding) > 0 || math.IsNaN(got.Lower[j]) != math.IsNaN(lower) ||
-						got.Lower[j]-lower > 1e-9*max(math.Abs(lower), width) || upper-got.Upper[j] > 1e-9*max(math.Abs(upper), width) {
-						t.Fatalf("%+v: got %v to %v for %v to %v", r, got.Lower[j], got.Upper[j], lower, upper)
-					}
-				}
 			}
 		}
 	})

@@ -16,8 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// This file is a replica's side of waiting: it holds a call until holes have changed. Only a cluster with
-// placement.ToldFeatures makes such calls.
+// This file is a replica's side of waiting: it holds a call until holes have changed.
 
 const methodWatch = "query.watch"
 

@@ -71,8 +71,6 @@ type Config struct {
 	Backlog func() time.Duration
 	// Starved, if set, hints that questions are waiting for cores.
 	Starved func() bool
-	// Upgraded, if set, tells whether the third set of features is on.
-	Upgraded func() bool
 	// Founding says that this disk was empty when the cluster formed, and has been kept since.
 	Founding bool
 	// TrustDisk is the operator's word that the disk is current. It lets each shard's first start
@@ -189,7 +187,6 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Gone:      cfg.Transport.Gone,
 		Starved:   cfg.Starved,
 		Busy:      func() bool { return cfg.Backlog != nil && cfg.Backlog() >= tick },
-		Upgraded:  cfg.Upgraded,
 		Revision:  cfg.Inventory.Durable,
 		Witness:   witness{set},
 		Random:    rand.Uint64,

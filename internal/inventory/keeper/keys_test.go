@@ -14,16 +14,19 @@ func TestARemovalBeforeKeysWereRecordedStillRevokesTheSharedOne(t *testing.T) {
 			upgraded := false
 			c := formed(t, 4, func(cfg *Config) {
 				cfg.Key = func() placement.Key { return placement.SharedKey }
-				if cfg.Name == "n4" && !upgraded {
+				if !upgraded {
 					cfg.features = featureRange{placement.CheckedFeatures, placement.CheckedFeatures}
 				}
 			})
-			if upgraded = true; removed {
+			names := c.running()
+			if removed {
 				c.await("n4 leaves", func() bool { return c.node("n1").SetState(t.Context(), "n4", placement.Leaving) == nil })
-			} else {
+				c.await("n4 has left", func() bool { return len(c.node("n1").Current().Nodes) == 3 })
 				c.kill("n4")
-				c.start("n4")
+				names = c.running()
 			}
+			upgraded = true
+			c.restartAll(names...)
 			c.await("the upgrade ends", func() bool { return c.node("n1").Current().Features == placement.NewestFeatures })
 			if err := c.node("n1").Current().CheckKey("stranger", placement.SharedKey); removed != (err != nil) {
 				t.Errorf("after a removal (%v), a stranger with the shared key gets %v", removed, err)

@@ -25,7 +25,7 @@ func TestAnEarlyInventoryIsConvertedBeforeAnyAnswerThoughANodeStaysDown(t *testi
 		c.kill("n2")
 		c.adjust = nil
 		for _, n := range []*testNode{c.start("n1"), c.start("n2")} {
-			if err := n.Await(t.Context()); err != nil || n.Current().Features != placement.CheckedFeatures {
+			if err := n.Await(t.Context()); err != nil || n.Current().Features != placement.OldestFeatures {
 				t.Fatalf("it takes requests with set %d: %v", n.Current().Features, err)
 			}
 		}

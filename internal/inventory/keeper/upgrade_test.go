@@ -10,10 +10,23 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
+// restartAll stops some nodes and then starts them all, as an upgrade from an early release takes.
+func (c *cluster) restartAll(names ...string) {
+	for _, name := range names {
+		c.kill(name)
+	}
+	for _, name := range names {
+		c.start(name)
+	}
+	for _, name := range names {
+		c.awaitReady(name)
+	}
+}
+
 func TestAnUpgradeDoubtsThePausesAfterAnExpiredTermUntilItIsTold(t *testing.T) {
 	t.Parallel()
 	waittest.InVirtualTime(t, func(t *testing.T) {
-		c := formed(t, 3, func(cfg *Config) { cfg.features = featureRange{placement.OldestFeatures, placement.CheckedFeatures} })
+		c := formed(t, 3, func(cfg *Config) { cfg.features = featureRange{placement.CheckedFeatures, placement.CheckedFeatures} })
 		now := c.node("n1").now()
 		_, err := c.node("n1").Declare(t.Context(), wire.Declaration{Backdate: true, Machines: []wire.Machine{{
 			Name: "m", Term: 2, Site: "ayr", Start: new(now - 9*model.Day), Since: new(now - model.Day),
@@ -23,11 +36,7 @@ func TestAnUpgradeDoubtsThePausesAfterAnExpiredTermUntilItIsTold(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.adjust = nil
-		for _, name := range c.running() {
-			c.kill(name)
-			c.start(name)
-			c.awaitReady(name)
-		}
+		c.restartAll(c.running()...)
 		n := c.node("n2")
 		c.await("the upgrade has ended", func() bool { return n.Current().Features == placement.NewestFeatures })
 		state := func() (doubts, warns bool) {

@@ -139,7 +139,7 @@ type cellKey struct {
 func (f *federation) ask(ctx context.Context, node *client.Client, q client.Query, to int64) (*client.Answer, error) {
 	q.To, q.Detail = model.Floor(to, step), "holes"
 	a, err := node.Query(ctx, q)
-	if client.HasCode(err, client.CodeNoMatch) && (q.Metric != slots || !f.upgrading) { // old nodes take no targets
+	if client.HasCode(err, client.CodeNoMatch) {
 		a, err = &client.Answer{}, nil
 	}
 	if lacking := refusedLabel(ctx, node, q.Metric, err); slices.Contains(q.By, lacking) {
@@ -334,8 +334,7 @@ func (f *federation) checkProgress(key cellKey, c cell) error {
 	if c.stored < was.stored || c.missing > was.missing || c.inTail > was.inTail {
 		return breaks("counts never go back", "the cell was %+v, and is %+v", was, c)
 	}
-	rounded := f.upgrading && (c.lower >= was.lower || near(c.lower, was.lower)) && (c.upper <= was.upper || near(c.upper, was.upper))
-	if (c.lower < was.lower || c.upper > was.upper) && !rounded && !f.hasBreachCome(was, c) {
+	if (c.lower < was.lower || c.upper > was.upper) && !f.hasBreachCome(was, c) {
 		return breaks("bounds never move outwards", "the cell was %+v, and is %+v", was, c)
 	}
 	return nil

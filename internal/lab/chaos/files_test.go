@@ -106,19 +106,18 @@ func (f *federation) upgrade(hosts []*host) {
 	}
 }
 
-// finishUpgrade waits until the features are on, and answers the question that lacuna status may then have.
+// finishUpgrade waits until the features are on.
 func (f *federation) finishUpgrade() {
 	f.upgrade(f.members())
 	f.healNodes()
-	f.eventually(healWithin, func(ctx context.Context) error {
+	f.eventually(healWithin, func(context.Context) error {
 		for _, h := range f.members() {
-			if !h.life.node.Cluster(ctx).Corrections {
-				return fmt.Errorf("%s has not switched feature set %d on", h.name, placement.ToldFeatures)
+			if h.life.node.Features() < placement.NewestFeatures {
+				return fmt.Errorf("%s has not switched feature set %d on", h.name, placement.NewestFeatures)
 			}
 		}
 		return nil
 	})
-	f.operate("upgrade", "--trust-pauses")
 	f.upgrading = false
 	f.corrected()
 }

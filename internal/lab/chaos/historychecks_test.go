@@ -172,9 +172,7 @@ func (f *federation) askHistory(ctx context.Context, h *history, node *client.Cl
 			return breaks("every group is answered", "%s lacks %q", question, name)
 		}
 	}
-	if !f.upgrading { // before that, sums are rounded on their way
-		h.answers[question] = a
-	}
+	h.answers[question] = a
 	return nil
 }
 

@@ -64,7 +64,6 @@ func FuzzDecode(f *testing.F) {
 			}
 			_ = ReadColumns(new(wire.Series), 3, g.Data)
 			_ = MergeCells(make([]model.Cell, 3), model.AcrossAvg, g.Data)
-			_ = MergeRoundedCells(make([]model.Cell, 3), make([]float64, 3), model.AcrossAvg, g.Data)
 		}
 	})
 }

@@ -54,8 +54,6 @@ type Config struct {
 	Busy func() bool
 	// Starved, if set, hints that questions are waiting for cores.
 	Starved func() bool
-	// Upgraded, if set, tells whether the third set of features is on.
-	Upgraded func() bool
 	// Revision returns the durable revision of the node's inventory.
 	Revision func() uint64
 	// Witness is that inventory, for placements that are Witnessed. It may call back on any goroutine.

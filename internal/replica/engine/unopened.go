@@ -39,7 +39,7 @@ func (r *replica) hearUnopened(from string, m *protocol.Message) {
 // dayToTrade returns the one day that a proved replica cannot read.
 func (r *replica) dayToTrade() (day int64, ok bool) {
 	day, ok = r.store.UnreadableDay()
-	return day, ok && r.keptProof.Load() && r.engine.cfg.Upgraded != nil && r.engine.cfg.Upgraded()
+	return day, ok && r.keptProof.Load()
 }
 
 func (r *replica) offerTrade() {

@@ -109,7 +109,6 @@ func (n *node) start() {
 		Marker: n.marker, Go: n.spawn, Witness: n, Random: n.Uint64, Logger: slog.New(listener{node: n}),
 		Revision: func() uint64 { return uint64(n.revision) },
 		Gone:     func(name string) bool { return n.seesCrashes && n.node(name).engine == nil },
-		Upgraded: func() bool { return true },
 		Busy:     func() bool { return n.now/tick%8 < 4 },
 		Send: func(to string, _ bool, frame []byte) {
 			if !n.dark {
