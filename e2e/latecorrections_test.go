@@ -138,8 +138,8 @@ func TestThePreviewOfAVoidCountsWholeSlots(t *testing.T) {
 
 func TestAReversedReplacementHoldsUpNoRetirement(t *testing.T) {
 	withLateHour(t, 3, false, func(_ *testing.T, h *lateHour) {
-		h.expect(0, "import "+h.loadFile("", 0, 20, 1)+importLoad)
-		h.expect(0, "import "+h.loadFile("", 0, 50, 2)+importLoad+" --replace --reason x")
+		h.expect(0, h.importing("", 0, 20, 1))
+		h.expect(0, h.importing("", 0, 50, 2)+" --replace --reason x")
 		h.expect(1, "machines retire wn2 --at last --yes", "cannot end before its stream")
 		list, err := h.archive.Corrections(h.t.Context(), "", "")
 		must(h.t, err)
@@ -219,7 +219,7 @@ func TestAVoidBySiteEndsWhereItsMachineLeaves(t *testing.T) {
 
 func TestAReplacementStandsForItsStreamAlone(t *testing.T) {
 	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
-		h.expect(0, "import "+h.loadFile("", 0, 20, 1)+importLoad)
+		h.expect(0, h.importing("", 0, 20, 1))
 		sum := client.Stream{End: new(h.minute(20)), Summed: &client.Summed{Labels: []string{"account"}, Mixed: []string{"account"}}}
 		target := client.Stream{Period: client.Minute, Hold: client.Minute, Target: &client.Target{Profile: []client.Rule{{Metric: "load"}}}}
 		h.declare(client.Machine{Name: "wn2", Streams: map[string]client.Stream{"load": sum}})
@@ -227,7 +227,7 @@ func TestAReplacementStandsForItsStreamAlone(t *testing.T) {
 		two, err := client.NewScrape(client.Sample{Metric: "load", Value: 2})
 		must(t, err)
 		h.write(client.Run{Machine: "wn2", Metric: "target/node", Epoch: *sum.End, Seq: 1, Time: *sum.End, Scrapes: client.Scrapes{two, two}})
-		h.expect(0, "import "+h.loadFile("", 0, 20, 2)+importLoad+" --replace --reason x")
+		h.expect(0, h.importing("", 0, 20, 2)+" --replace --reason x")
 		q := client.Query{Metric: "load", Match: `{machine="wn2"}`, From: *sum.End, To: h.minute(22), Then: "max"}
 		answer, err := h.archive.Query(t.Context(), q)
 		if must(t, err); answer.Series[0].Lower[0] != 2 {

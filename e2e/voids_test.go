@@ -52,6 +52,11 @@ func (h *lateHour) loadFile(port string, from, to, value int) string {
 	return path
 }
 
+// importing returns the command that imports the file of loadFile, which is whole up to its last minute's end.
+func (h *lateHour) importing(port string, from, to, value int) string {
+	return fmt.Sprint("import ", h.loadFile(port, from, to, value), importLoad, " --through ", h.minute(to))
+}
+
 // expectLoad asks some nodes for the site's load in each third of the hour, and for the reasons of its corrections.
 func (h *lateHour) expectLoad(want string, nodes ...int) {
 	h.t.Helper()
@@ -70,8 +75,8 @@ func (h *lateHour) expectLoad(want string, nodes ...int) {
 
 func TestABadImportIsUndoneThroughACutLinkAndAFailedNode(t *testing.T) {
 	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
-		h.expect(0, "import "+h.loadFile("", 0, 60, 1)+importLoad)
-		twice := "import " + h.loadFile(":9100", 0, 60, 1) + importLoad + " --keep-port --alike distinct"
+		h.expect(0, h.importing("", 0, 60, 1))
+		twice := h.importing(":9100", 0, 60, 1) + " --keep-port --alike distinct"
 		h.expect(0, twice)
 		h.expectLoad("[4 4 4]", 0)
 
@@ -90,7 +95,7 @@ func TestABadImportIsUndoneThroughACutLinkAndAFailedNode(t *testing.T) {
 		h.WaitReady()
 		h.Stop(0)
 		const replace = `lacuna import fixed.csv --metric load --site ayr --machine-column host --period 1m --min 0 --max 512 ` +
-			`--replace --reason "wrong unit"`
+			`--through 2027-01-01T11:40:00Z --replace --reason "wrong unit"`
 		fixed := h.loadFile("", 20, 40, 5)
 		id := howToUndo.FindStringSubmatch(h.asTheManualGives(0, replace, "fixed.csv", fixed))[1]
 		h.expectLoad("[2 10 2], wrong unit, imported twice", 1, 2)
@@ -136,8 +141,8 @@ func TestAReplacementLeavesNoPartOfASlotForOff(t *testing.T) {
 			}
 			must(t, os.WriteFile(path, []byte(rows), 0o600))
 			for range 2 {
-				h.expect(0, fmt.Sprintf("import %s --metric load --site bude --machine %s --period %dm --min 0 --max 9 --replace --reason x",
-					path, c.machine, c.step))
+				h.expect(0, fmt.Sprintf("import %s --metric load --site bude --machine %s --period %dm --min 0 --max 9 --through %d --replace --reason x",
+					path, c.machine, c.step, h.minute(c.to)))
 				a, err := h.archive.Query(t.Context(), client.Query{
 					Metric: "load", Match: client.MatchMachines(c.machine), From: h.minute(5), To: h.minute(45), Step: 5 * client.Minute,
 				})
@@ -152,14 +157,14 @@ func TestAReplacementLeavesNoPartOfASlotForOff(t *testing.T) {
 
 func TestAStandInThatMayBeAnotherMachineIsNotVoidedWithItsNamesake(t *testing.T) {
 	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
-		h.expect(0, "import "+h.loadFile("", 0, 60, 1)+importLoad)
+		h.expect(0, h.importing("", 0, 60, 1))
 		streams := map[string]client.Stream{"load": {Period: client.Minute, Hold: client.Minute, Min: new(client.Float(0)), Max: new(client.Float(9))}}
 		for name, labels := range map[string]map[string]string{
 			"clone": {wire.StandsFor: "wn1"}, "own": {wire.StandsFor: "wn2", wire.LostTerm: "true"},
 		} {
 			h.declare(client.Machine{Name: name, Site: "ayr", Labels: labels, Start: &h.from, Streams: streams})
 		}
-		h.expect(0, "import "+h.loadFile("", 0, 60, 5)+importLoad+" --replace --reason x")
+		h.expect(0, h.importing("", 0, 60, 5)+" --replace --reason x")
 		a, err := h.archive.Query(t.Context(), client.Query{Metric: "load", From: h.from, To: h.to})
 		if must(t, err); a.Series[0].Lower[0] != 10 || a.Series[0].Upper[0] != 19 {
 			t.Errorf("got %+v, want 10 to 19", a.Series[0])

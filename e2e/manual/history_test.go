@@ -201,6 +201,6 @@ func (d *desk) importTwoHours(metric, machine string, from int64) (question stri
 	d.Helper()
 	const hour = int64(client.Hour)
 	d.run(fmt.Sprintf(`printf 'time,value\n%d,3\n%d,4\n' >rows.csv`, from, from+hour))
-	d.run(fmt.Sprintf("lacuna import --metric %s --machine %s --site ayr --period 1h rows.csv", metric, machine))
+	d.run(fmt.Sprintf("lacuna import --metric %s --machine %s --site ayr --period 1h --through %d rows.csv", metric, machine, from+2*hour))
 	return fmt.Sprintf("lacuna query %s --from %d --to %d --require-complete", metric, from, from+2*hour)
 }

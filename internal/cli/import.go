@@ -41,7 +41,10 @@ type importCmd struct {
 	AcceptPace    bool            `help:"Go by the pace that the rows show, also for a new source. Rows that were lost evenly then pass for complete."`
 	Resolution    client.Duration `placeholder:"DURATION" help:"The least time between two readings, also in files still to come (default: a second, or less if the rows need it)."`
 	Date          string          `placeholder:"FIRST..LAST" help:"The days of the first and the last row, such as 2024-01-30..2024-01-31, if the rows have only times of day."`
-	Timezone      string          `placeholder:"ZONE" help:"The zone of times that name none, such as Europe/London (default: UTC, if nothing in the file may name another)."`
+	Timezone      string          `env:"LACUNA_TIMEZONE" placeholder:"ZONE" help:"The zone of times that have no offset, such as UTC or Europe/London. They need one, unless their heading gives it."`
+	Through       string          `placeholder:"TIME" help:"The files are whole up to this time, in --timezone unless it has an offset. Without it, the time after a machine's last row is unknown."`
+	SkipExpired   bool            `help:"Leave out the rows that are older than the archive keeps."`
+	Separator     string          `enum:",comma,semicolon,tab,bar,space" default:"" placeholder:"comma|semicolon|tab|bar|space" help:"What parts the columns, if the file does not tell."`
 	DateOrder     string          `enum:",dmy,mdy,ymd" default:"" placeholder:"dmy|mdy|ymd" help:"How to read 01/02/24, if the file does not tell."`
 	Decimal       string          `enum:",point,comma" default:"" placeholder:"point|comma" help:"The decimal sign, if the file does not tell."`
 	ShortRows     string          `enum:"stop,keep,skip" default:"stop" help:"Given a row that may be cut off: stop before writing, keep it as it is, or skip it."`
@@ -57,12 +60,9 @@ func (c *importCmd) Run(ctx context.Context, console *Console, command *kong.Con
 	if err := wire.CheckText("--reason", c.Reason, wire.MaxReasonBytes); err != nil {
 		return usageError(err)
 	}
-	zone, err := time.LoadLocation(c.Timezone)
+	zone, through, err := c.zoneAndThrough()
 	if err != nil {
-		return fmt.Errorf("--timezone: %w: give a name such as UTC, Local or America/New_York", err)
-	}
-	if c.Timezone == "UTC" { // it is stated, and so settles a header that may name a zone
-		zone = time.FixedZone("UTC", 0)
+		return err
 	}
 	first, last, err := parseDays(c.Date)
 	if err != nil {
@@ -96,6 +96,7 @@ func (c *importCmd) Run(ctx context.Context, console *Console, command *kong.Con
 		MachineColumns: c.MachineColumn, TimeColumns: c.TimeColumn, ValueColumn: c.ValueColumn, Where: where,
 		Min: limits.Min, Max: limits.Max, Interval: c.Period, Resolution: c.Resolution,
 		IgnoredColumns: c.IgnoreColumn, AcceptPace: c.AcceptPace, Date: first, LastDate: last, Naming: told, ShortRows: c.ShortRows,
+		Through: through, SkipExpired: c.SkipExpired, Separator: c.Separator,
 		Zone: zone, DateOrder: c.DateOrder, Decimal: c.Decimal, OnConflict: c.OnConflict, Progress: bar.begin,
 		Replace: c.Replace, Reason: cmp.Or(strings.TrimSpace(c.Reason), "replaced by an import"),
 	})
@@ -103,12 +104,38 @@ func (c *importCmd) Run(ctx context.Context, console *Console, command *kong.Con
 	if err == nil {
 		c.report(console.Out, summary)
 	}
-	if question := (*importer.Question)(nil); errors.As(err, &question) {
-		for _, answer := range question.Answers {
-			err = fmt.Errorf("%w\nif %s, run:\n  lacuna %s", err, answer.If, shellWords(withAnswer(command.Args, answer)))
+	var open importer.Questions
+	if !errors.As(err, &open) {
+		return err
+	}
+	for _, answer := range open[0].Answers {
+		conditions, args := answer.If, withAnswer(command.Args, answer)
+		for _, other := range open[1:] {
+			conditions, args = conditions+", and "+other.Answers[0].If, withAnswer(args, other.Answers[0])
 		}
+		err = fmt.Errorf("%w\nif %s, run:\n  lacuna %s", err, conditions, shellWords(args))
 	}
 	return err
+}
+
+// zoneAndThrough reads --timezone and --through. The zone is nil if none is given.
+func (c *importCmd) zoneAndThrough() (zone *time.Location, through int64, err error) {
+	if c.Timezone != "" {
+		if zone, err = time.LoadLocation(c.Timezone); err != nil {
+			return nil, 0, fmt.Errorf("--timezone: %w: give a name such as UTC, Local or America/New_York", err)
+		}
+	}
+	if c.Through == "" {
+		return zone, 0, nil
+	}
+	now := time.Now()
+	if through, err = parseTimeIn(c.Through, now, cmp.Or(zone, time.UTC)); err != nil {
+		return nil, 0, usageError(fmt.Errorf("--through: %w", err))
+	}
+	if elsewhere, _ := parseTimeIn(c.Through, now, time.FixedZone("", 3600)); zone == nil && elsewhere != through {
+		return nil, 0, usageError(fmt.Errorf("--through %s has no zone: give --timezone, or write it like 2024-02-01T00:00:00Z", c.Through))
+	}
+	return zone, through, nil
 }
 
 // parseDays reads --date.

@@ -39,11 +39,7 @@ func (p *placer) accountedFor(c *chunk, gaps, tails []model.Span) []model.Span {
 		slot := s.slot(t)
 		if i+1 == len(times) {
 			if inFiles[i] && t < own.To {
-				// A log whose next row is not yet due may still be written, or a producer may be taking over.
-				if end := series.Closes(i, pace, s.period); end <= p.began {
-					slot.To = min(end, s.standsUntil(t))
-				}
-				add(slot.From, slot.To)
+				add(slot.From, max(slot.To, p.wholeAfterLast(series, pace, blanks)))
 				s.fastest = min(s.fastest, series.LastPace())
 			}
 			break
@@ -73,6 +69,17 @@ func (p *placer) accountedFor(c *chunk, gaps, tails []model.Span) []model.Span {
 		add(from, between.To)
 	}
 	return subtract(intersect(known, []model.Span{own}), p.crowdedSlots(blanks))
+}
+
+// wholeAfterLast returns up to when the last reading of a series is known to be the last. Only [Options.Through] tells that of
+// the time after its slot: the next file may begin at any moment. If another row was due before then, that is a silence.
+func (p *placer) wholeAfterLast(series *cadence.Series, pace int64, blanks []row) int64 {
+	s, last := p.source, len(series.Times)-1
+	t, end := series.Times[last], p.Through
+	if due := t + pace; end > due+cadence.Leeway(pace) || len(within(blanks, model.Span{From: min(due-pace/4, end), To: end})) > 0 {
+		end = min(end, series.Soonest(last, pace))
+	}
+	return min(model.Floor(end, s.period), s.standsUntil(t))
 }
 
 // unknownAfter returns the pace after reading i, and the slots before the next reading in which

@@ -51,8 +51,8 @@ func TestTicksAreNoNanoseconds(t *testing.T) {
 
 func TestARowThatSaysRestartIsKept(t *testing.T) {
 	for _, word := range []string{"RESTART", "COM 3"} {
-		expectRows(t, "time,event,v\nJan 31 2024 14:30,"+word+",1\nJan 31 2024 14:35,,2\n", Options{Zone: statedAsUTC}, bothRows)
-		expectRows(t, "2024-01-31 14:30,"+word+",1\n2024-01-31 14:35,,2\n", Options{IgnoredColumns: []string{"2"}}, bothRows)
+		expectRows(t, "time,event,v\nJan 31 2024 14:30,"+word+",1\nJan 31 2024 14:35,,2\n", Options{}, bothRows)
+		expectRows(t, "2024-01-31 14:30,"+word+",1\n2024-01-31 14:35,,2\n", Options{IgnoredColumns: []string{"2"}, Separator: "comma"}, bothRows)
 	}
 }
 
@@ -94,7 +94,7 @@ func TestAColumnThatMayHoldPartOfTheTimeStopsTheImport(t *testing.T) {
 			t.Errorf("%q: got %q, %v", content, got, err)
 		}
 	}
-	got, err := readText(t, "date,klo,value\n2024-01-31,08.15.00,1\n", Options{Zone: statedAsUTC, TimeColumns: []string{"date", "klo"}})
+	got, err := readText(t, "date,klo,value\n2024-01-31,08.15.00,1\n", Options{TimeColumns: []string{"date", "klo"}})
 	if err != nil || got != "m 2024-01-31T08:15:00Z 1" {
 		t.Errorf("a named clock: got %q, %v", got, err)
 	}

@@ -24,8 +24,6 @@ type columns struct {
 	// labels may name a row's series, and remarks may mark it as a total.
 	labels, remarks []int
 	labelsCalled    []string
-	// notes are the columns of text that only some rows fill, or whose heading promises remarks.
-	notes []int
 	// hasClocks is set if the first rows have times of day.
 	hasClocks bool
 	// blanks were empty when the columns of the time were chosen.
@@ -150,7 +148,6 @@ func (l *layout) chooseColumns(rows []line, o *Options) (err error) {
 		return l.unclearTime()
 	}
 	l.noteLabels(rows)
-	l.noteZoneColumn(rows)
 	return l.refuseFinerTime(rows, o)
 }
 
@@ -231,7 +228,7 @@ func (l *layout) under(header []string, row line, o *Options) (*layout, error) {
 	next := *l
 	next.header, next.headerFields = header, max(l.headerFields-l.width, 0)
 	if l.separator == ' ' && row.timeAt >= 0 {
-		next.header = spreadOverTime(slices.Clone(header), row)
+		next.header = spreadOverTime(slices.Clone(header), row, !slices.Equal(header, l.firstHeading) && row.mayHaveSplitValue())
 	}
 	next.width = len(next.header)
 	next.headerFields += next.width
@@ -274,7 +271,6 @@ func (l *layout) under(header []string, row line, o *Options) (*layout, error) {
 	if err == nil {
 		err = cmp.Or(next.completeTime([]line{row}, o.TimeColumns != nil), next.refuseFinerTime([]line{row}, o))
 		next.noteLabels([]line{row})
-		next.noteZoneColumn([]line{row})
 		next.noteZone(next.header)
 	}
 	return &next, err

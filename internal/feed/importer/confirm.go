@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // storedPace returns the usual step between stored readings, or zero if they are too few to tell.
@@ -36,7 +37,8 @@ func (j *job) confirmPace() error {
 	var doubts complaints
 	var paces []int64
 	for _, s := range j.sources {
-		if !s.hasRows || s.nothingNew {
+		paceIsAssumed := s.interval >= model.Day && j.input.open.asksFor("--date-order")
+		if !s.hasRows || s.nothingNew || paceIsAssumed {
 			continue
 		}
 		why := "the archive does not know its pace yet"
@@ -73,4 +75,16 @@ func (j *job) confirmMetric() error {
 	where := j.input.metricColumn + "=" + j.input.metric
 	return ask("the column %q names the metric %q, and not %q: if they are the same, give --where %q",
 		j.input.metricColumn, j.input.metric, j.Metric, where).answer("they are the same", "--where", where)
+}
+
+const keepEarlierDays = "if it has no machine yet, lacuna retention set can add earlier days. Otherwise move it to a new cluster with a longer retention"
+
+// confirmExpired stops at readings that the archive would not keep. Its first machine fixes the horizon for good.
+func (j *job) confirmExpired() error {
+	at := slices.IndexFunc(j.sources, func(s *source) bool { return len(s.lastExpired) > 0 })
+	if at < 0 || j.SkipExpired {
+		return nil
+	}
+	return ask("%s has rows from before %s, the oldest day that the archive keeps: %s, or leave such rows out with --skip-expired",
+		j.sources[at].machine, formatTime(j.horizonOf(j.Metric)), keepEarlierDays).answer("the older rows are not wanted", "--skip-expired", "")
 }

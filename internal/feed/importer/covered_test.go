@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -173,6 +172,7 @@ func TestRowsBeyondTheRetentionOfTheirName(t *testing.T) {
 	if _, err := h.try(rows(0, "123")); err == nil || !strings.Contains(err.Error(), "every row is older") {
 		t.Errorf("got %v", err)
 	}
+	h.options.SkipExpired = true
 	h.load(rows(0, "123") + fmt.Sprintf("%d,2\n", time.Now().UnixMilli()-9*interval))
 	listing, err := h.archive.Machines(t.Context(), "")
 	if err != nil || *cmp.Or(listing.Machines[0].Streams["load"].History, new(int64)) != begin {
@@ -180,53 +180,7 @@ func TestRowsBeyondTheRetentionOfTheirName(t *testing.T) {
 	}
 }
 
-func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
-	const first, second = "2024-01-31 14:30,1\n", "2024-01-31 14:35,2\n"
-	expectRows(t, "# columns: time, value\ntime,value\n"+first+second, Options{}, bothRows)
-	for line, stops := range map[string]bool{
-		"# a remark": false, "Load of the batch farm": false, "# exported 2025-03-05 10:00 step 300": false, "24 rows in set (0.00 sec)": false,
-		"# DO NOT EDIT": false, "----------": false, "+-----+---+": false, "# made by Anna with collectd": false, "# Exportiert aus Grafana": false,
-		"# CPU time per job, in March": false, "# sysstat 12.5.2 on wn-01 (x86_64), rack 3 - row 7": false,
-		"# written 2025-03-05T10:00:00Z by dump.py --all": false, "# TODO: ask why it's flat": false,
-		"Monthly utilisation 2024-01-01 - 2024-01-31": false, "# CPU time per node, as a time series": false, "# Auslastung der Knoten": false,
-		"# made by Anna with collectd 5.12 on 2025-03-05 10:00 UTC": false,
-
-		"# as in ayr": true, "# ayr": true, "# recorded by Leeds": true, "# e.s.t.": true, "# ayr-01": true, "# add 2 hours": true,
-
-		"# Load report, Zürich": true, "# US/Michigan": true, "# 8. 1. 2027 10:00 SEČ": true, "# 北京时间": true, "# Česko": true, "# server time": true,
-		"# Load report, Houston": true, "# Korea": true, "# по Москве": true, "# All dates are +02:00.": true, "# exported 2027-01-08-05:00": true,
-		"# tzoffset=3600": true, "# landeszeit": true, "# Load report, UAE": true,
-		"# TZ=EST5EDT": true, "# שעון קיץ": true, "# (+5:30)": true, "# minus 3 hours": true,
-
-		"# Fri Jan  8 10:00:00 AM -03 2027": true, "# exported 20270108T100000+0100": true, "# Load report, São Paulo": true, "# LOAD REPORT NEW YORK": true,
-		"# site: berlin": true, "# Israel": true, "# Časové pásmo: Praha": true, "# all stamps are wall time": true, "# E.S.T.": true, "# a remark, -3": true,
-
-		"# local time": true, "# Ortszeit": true, "# heure de Paris": true, "# Europe/Berlin": true, "# New York": true, "# cest": true, "# NPT": true,
-		"# UTC+2": true, "# not UTC": true, "# +0530": true, "# Eastern": true, "# as in Lyon": true, "# время московское": true, "# 2 hours ahead": true,
-	} {
-		for _, content := range []string{line + "\ntime,value\n" + first + second, "time,value\n" + first + line + "\n" + second, "time,value\n" + first + second + line + "\n"} {
-			if stops {
-				expectQuestion(t, content, Options{}, "--timezone UTC")
-			} else {
-				expectRows(t, content, Options{}, bothRows)
-			}
-		}
-	}
-}
-
-func TestOpenACommentWithAnUnknownNameStopsAnImport(t *testing.T) {
-	for _, line := range []string{
-		"# Load of Mercury", "# load of mercury", "# Exportiert für Müller", "# отчёт о нагрузке", "# 負荷レポート", "# TODO: ask IT why it's flat",
-		"# (c) 2024 Example Ltd., MIT licence",
-	} {
-		t.Run(line, func(t *testing.T) {
-			_, err := readText(t, line+"\ntime,value\n2024-01-31 14:30,1\n2024-01-31 14:35,2\n", Options{})
-			knowntest.Open(t, "may name", err)
-		})
-	}
-}
-
-func TestOpenAnImportThatLacksOneRowMayLackTwo(t *testing.T) {
+func TestOpenAnImportThatLacksOneRowMayLackThree(t *testing.T) {
 	h := &history{t: t, archive: nodetest.Start(t, 3).Client()}
 	h.load(rows(0, "12345 789"))
 	answer, err := h.archive.Query(t.Context(), client.Query{Metric: "load", From: begin, To: begin + 8*interval, Over: "sum"})
@@ -236,24 +190,7 @@ func TestOpenAnImportThatLacksOneRowMayLackTwo(t *testing.T) {
 	if answer.Missing != 1 {
 		err = fmt.Errorf("up to %d are missing", answer.Missing)
 	}
-	knowntest.Open(t, "up to 2 are", err)
-}
-
-// The names are the last parts of those in the tz database.
-func TestNoPlaceOrAbbreviationIsAPlainWord(t *testing.T) {
-	places, err := os.ReadFile("testdata/zoneplaces.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	const abbreviations = ` acst adt aest akst art ast bot brt bst cat cdt cest cet cot cst ct eat edt eest eet est et get gst hkt hst ict idt ist jst kst
-		mdt mesz met mez msk mst mt npt nst nzst pdt pet pht pkt pst pt sast sgt trt uk us wat west wet wib wit wita z`
-	for name := range strings.FieldsSeq(string(places) + abbreviations) {
-		for _, spelled := range []string{name, strings.ToUpper(name), strings.ToUpper(name[:1]) + name[1:]} {
-			if !mayNameZone("# made by " + spelled) {
-				t.Errorf("%s names no zone", spelled)
-			}
-		}
-	}
+	knowntest.Open(t, "up to 3 are", err)
 }
 
 func TestUnitsInCapitalsHeadMeasurements(t *testing.T) {

@@ -192,7 +192,7 @@ func (j *job) declare(ctx context.Context) error {
 		if stream.Hold != 0 || s.hasRows && s.stream != nil && s.stream.Interval != 0 {
 			stream.Interval = client.Duration(max(model.Floor(s.fastest, s.period), s.period))
 		}
-		if s.stream == nil && wire.LooksRelayed(s.period, int64(stream.Interval)) && j.features >= wire.SummedFeatures {
+		if s.stream == nil && wire.LooksRelayed(s.period, int64(stream.Interval)) {
 			stream.Summed = &client.Summed{Complete: true}
 		}
 		s.retracted = model.Union(s.retracted, wire.MaxRetracted)

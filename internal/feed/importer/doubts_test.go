@@ -19,8 +19,8 @@ func TestEveryColumnHeadingAndLineIsAccountedFor(t *testing.T) {
 		content string
 		options Options
 	}{
-		"an offset in the header":      {"Time (UTC+1),v\n" + local, Options{}},
-		"an offset among the units":    {"time,v\n+01:00,jobs\n" + local, Options{}},
+		"an offset in the header":      {"Time (UTC+1),v\n" + local, zoneless},
+		"an offset among the units":    {"time,v\n+01:00,jobs\n" + local, zoneless},
 		"a zone in the header":         {"timestamp_CET,v\n" + local, berlin},
 		"UTC in the header":            {"Time (UTC),v\n" + plain, berlin},
 		"a format in the header":       {"Time (yyyy-mm-dd hh:mm),v\n" + plain, Options{}},
@@ -33,7 +33,7 @@ func TestEveryColumnHeadingAndLineIsAccountedFor(t *testing.T) {
 		"a comment under the header":   {"time,cpu,mem\n# before: time, mem, cpu\n1706711400,1,9\n1706711700,2,9\n", value("cpu")},
 		"a comment like a row":         {"# exported 2024-02-01 10:00 step 300\ntime v\n1706711400 1\n1706711700 2\n", Options{}},
 		"a title like a row":           {"Report,2024-02-01 10:00,Page,1\ntime,v\n" + plain, Options{}},
-		"many comments":                {strings.Repeat("# a remark\n", 2*linesSniffed) + "time,v\n" + plain, Options{Zone: statedAsUTC}},
+		"many comments":                {strings.Repeat("# a remark\n", 2*linesSniffed) + "time,v\n" + plain, Options{}},
 		"a count of rows":              {"| time | v |\n+--+--+\n| 1706711400 | 1 |\n| 1706711700 | 2 |\n+--+--+\n2 rows in set\n", Options{}},
 		"joined files":                 {"\ufeff\"time\",v\n1706711400,1\n\ufeff\"time\",v\n1706711700,2\n", Options{}},
 		"a cell that begins with #":    {"rack,time,v\nr1,1706711400,1\n#N/A,1706711700,2\n", Options{IgnoredColumns: []string{AllColumns}}},
@@ -67,10 +67,10 @@ func TestWhatCouldChangeARowStopsTheImport(t *testing.T) {
 		want    string
 	}{
 		{"Date,Time (CET),v\n2024-01-31,14:30,1\n", Options{}, "--timezone"},
-		{"Time (Berlin),v\n2024-01-31 14:30,1\n", Options{}, "--timezone"},
-		{"time,v\nMEZ,jobs\n20240131143000,1\n", Options{}, "--timezone"},
-		{"Zone: Europe/Berlin\ntime,v\n2024-01-31 14:30,1\n", Options{}, "--timezone"},
-		{"(PDH-CSV 4.0) (Mountain Standard Time)(420),v\n01/31/2024 14:30:00,1\n", Options{}, "--timezone"},
+		{"Time (Berlin),v\n2024-01-31 14:30,1\n", zoneless, "--timezone"},
+		{"time,v\nMEZ,jobs\n20240131143000,1\n", zoneless, "--timezone"},
+		{"Zone: Europe/Berlin\ntime,v\n2024-01-31 14:30,1\n", zoneless, "--timezone"},
+		{"(PDH-CSV 4.0) (Mountain Standard Time)(420),v\n01/31/2024 14:30:00,1\n", zoneless, "--timezone"},
 		{"Time (GMT-05:00),v\n2024-07-31 14:30,1\n", york, "--timezone"},
 		{"Time (CET),v\n2024-01-31 14:30,1\n", york, "--timezone"},
 		{"2024-01-31 14:30,1,+01:00\n", Options{}, "--time-column"},
@@ -80,8 +80,8 @@ func TestWhatCouldChangeARowStopsTheImport(t *testing.T) {
 		{"time,cpu,note\n2024-01-31 14:30,1,\n2024-01-31,9,Max\n", cpu, "only a date"},
 		{"time,offset,cpu\n2024-01-31 14:30,-5,1\n", cpu, "--time-column"},
 		{"time,cpu,note\n2024-01-31 14:30,1,UTC+1\n", cpu, "--time-column"},
-		{"time_berlin,v\n2024-01-31 14:30,1\n", Options{}, "--timezone"},
-		{"time,v\n2024-01-31 14:30,1\n# from here in CET\n2024-01-31 15:35,2\n", Options{}, "--timezone"},
+		{"time_berlin,v\n2024-01-31 14:30,1\n", zoneless, "--timezone"},
+		{"time,v\n2024-01-31 14:30,1\n# from here in CET\n2024-01-31 15:35,2\n", zoneless, "--timezone"},
 		{"time,cpu,tz\n" + strings.Repeat("2024-01-31 14:30,1,\n", 2*linesSniffed) + "2024-01-31 15:35,2,CET\n", cpu, "--ignore-column"},
 		{"time,cpu,unit\n1706711400,900,MB\n1706711700,1,GB\n", cpu, "--where"},
 		{"n1.load 1 1706711400\nn1.mem 9 1706711700\n", Options{}, "--where"},
@@ -142,7 +142,7 @@ var storiesOfDoubts = map[string]func(*history){
 	"a file that has only another metric": func(h *history) {
 		other := with("metric", "mem", rows(3, "999"))
 		h.load(with("metric", "load", rows(0, "123")), other, with("metric", "load", rows(6, "789")))
-		h.expect("123???789", 3+1)
+		h.expect("123???789", 3+2)
 		h.failsWith("--where", other)
 	},
 	"the pace of a new source, and a slower one, must be stated": func(h *history) {

@@ -128,7 +128,7 @@ func TestAnExpiredRowShowsThatItsMachineExisted(t *testing.T) {
 	text := "time,value,host\n" + of("gone", rows(0, "123")) + of("back", rows(0, "123")+steady(back, interval, 10))
 	_, err := Import(t.Context(), archive, Options{
 		Files: []string{tempFile(t, text)}, Metric: "load", Site: "ayr", MachineColumns: []string{"host"},
-		Interval: interval, Zone: time.UTC, Progress: noProgress,
+		Interval: interval, SkipExpired: true, Zone: time.UTC, Progress: noProgress,
 	})
 	if err != nil {
 		t.Fatal(err)

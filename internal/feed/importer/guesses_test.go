@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -18,23 +19,13 @@ func expectRead(t *testing.T, content string, o Options, want string) {
 
 const oneAndTwo = "m 2024-01-31T14:30:00Z 1; m 2024-01-31T14:35:00Z 2"
 
-func TestATimeWithoutAZoneBesideOneWithAnOffset(t *testing.T) {
-	const mixed = "time,v\n2024-01-31T15:30:00+01:00,1\n2024-01-31T15:35:00,2\n"
-	expectRead(t, mixed, Options{}, "--timezone")
-	expectRead(t, "time,v\n2024-01-31 15:30,1\n2024-01-31T15:35:00+01:00,2\n", Options{}, "--timezone")
-	expectRead(t, mixed, Options{Zone: zone(t, "Europe/Berlin")}, oneAndTwo)
-	inUTC := strings.Replace(mixed, "15:35", "14:35", 1)
-	expectRead(t, inUTC, Options{Zone: statedAsUTC}, oneAndTwo)
-	expectRead(t, "# All times are UTC\n"+inUTC, Options{}, oneAndTwo)
-	expectRead(t, "time,v\n2024-01-31T14:30:00+00:00,1\n2024-01-31T14:35:00,2\n", Options{}, oneAndTwo)
-}
-
 func TestAValueWithASpaceIsNotCutInTwo(t *testing.T) {
 	for _, content := range []string{
 		"date  time  load\n2024-01-31  14:30  1 234\n",
 		"Datum Uhrzeit load\n31.01.2024 14:30 1 234,5\n",
 		"timestamp load\n2024-01-31 14:30 1 234\n",
 		"time load\n2024-01-31T14:30:00Z 1 234\n",
+		"start_time load\n2024-01-31 14:30 1 234\n",
 		"when load\n1706711400 1 234\n",
 		"host date time load\nm 2024-01-31 14:30 1 234\n",
 		"date time load\n2024-01-31 14:30 987\n2024-01-31 14:35 1 234\n",
@@ -53,7 +44,7 @@ func TestAValueWithASpaceIsNotCutInTwo(t *testing.T) {
 func TestATotalDoesNotBecomeAMachine(t *testing.T) {
 	byHost := Options{MachineColumns: []string{"host"}}
 	with := func(row string) string { return "time,host,v\n1706711400,m,1\n" + row + ",9\n1706711700,m,2\n" }
-	for _, name := range []string{"Cluster total", "m Total", "m Average", "All hosts", "Overall", "Avg", "Total (all nodes)", "Sum of m", "site_total"} {
+	for _, name := range []string{"Cluster total", "m Total", "m Average", "All hosts", "Overall", "Avg", "Total (all nodes)", "Sum of m", "site_total", "GrandTotal"} {
 		expectRead(t, with("1706711400,"+name), byHost, oneAndTwo)
 		expectRead(t, with(","+name), byHost, oneAndTwo)
 	}
@@ -67,20 +58,68 @@ func TestATotalDoesNotBecomeAMachine(t *testing.T) {
 	}
 }
 
-func TestOpenSomeTotalsAndSpacedValuesPassForReadings(t *testing.T) {
-	for want, content := range map[string]string{
-		"GrandTotal 2024": "time,host,v\n1706711400,m,1\n1706711400,GrandTotal,9\n",
-		"Z 234":           "start_time load\n2024-01-31 14:30 1 234\n",
-	} {
-		var o Options
-		if strings.Contains(content, "host") {
-			o.MachineColumns = []string{"host"}
+// machinesWith returns ten times' rows of some machines, whose values a function gives.
+func machinesWith(names string, values func(k int) []float64) string {
+	text := "time,host,v\n"
+	for k := range 10 {
+		for i, name := range strings.Fields(names) {
+			text += fmt.Sprintf("%d,%s,%v\n", begin+k*interval, name, values(k)[i])
 		}
-		got, err := readText(t, content, o)
-		var found error
-		if err == nil && strings.Contains(got, want) {
-			found = errors.New(got)
-		}
-		knowntest.Open(t, want, found)
 	}
+	return text
+}
+
+func TestFiguresThatAreThoseOfOthersStopTheImport(t *testing.T) {
+	byHost := Options{MachineColumns: []string{"host"}}
+	varying := func(pick func(a, b, c, d float64) []float64) func(int) []float64 {
+		return func(k int) []float64 { return pick(float64(3+k), float64(5+k*k%7), float64(40-2*k), float64(11+k%3)) }
+	}
+	for total, content := range map[string]string{
+		"Totale":  machinesWith("a b Totale", varying(func(a, b, _, _ float64) []float64 { return []float64{a, b, a + b} })),
+		"cluster": machinesWith("a cluster z", varying(func(a, b, _, _ float64) []float64 { return []float64{a, a + b, b} })),
+		"合計":      machinesWith("合計 wn1 wn2", func(int) []float64 { return []float64{8, 3, 5} }),
+		"Suma":    machinesWith("wn1 wn2 Suma", varying(func(a, b, _, _ float64) []float64 { return []float64{a + 10.3, b + 10.3, a + b + 20.7} })),
+		"Media":   machinesWith("wn1 wn2 Media", varying(func(_, b, c, _ float64) []float64 { return []float64{b, c, (b + c) / 2} })),
+		"rack1":   machinesWith("wn1 wn2 rack1 wn3 wn4 rack2", varying(func(a, b, c, d float64) []float64 { return []float64{a, b, a + b, c, d, c + d} })),
+		"north":   machinesWith("wn1 wn2 wn3 wn4 north", varying(func(a, b, c, d float64) []float64 { return []float64{a, b, c, d, a + b} })),
+	} {
+		expectQuestion(t, content, byHost, "--machine-name "+total+"="+total)
+	}
+	for _, content := range []string{
+		machinesWith("wn1 wn2 wn3", varying(func(a, b, _, _ float64) []float64 { return []float64{a, b, a + b} })),
+		machinesWith("a b c d", varying(func(a, b, c, d float64) []float64 { return []float64{a, b, c, d} })),
+		machinesWith("a twin idle", varying(func(a, _, _, _ float64) []float64 { return []float64{a, a, 0} })),
+	} {
+		if _, err := readText(t, content, byHost); err != nil {
+			t.Errorf("%.80q: %v", content, err)
+		}
+	}
+	byHost.Naming.Names = map[string]string{"big": "big"}
+	if got, err := readText(t, machinesWith("a b big", func(int) []float64 { return []float64{8, 8, 16} }), byHost); !strings.Contains(got, "big 2024") {
+		t.Errorf("a stated machine: got %.80q, %v", got, err)
+	}
+}
+
+func TestOpenAConstantSubtotalPassesForAMachine(t *testing.T) {
+	content := machinesWith("wn1 wn2 north wn3", func(int) []float64 { return []float64{8, 8, 16, 8} })
+	got, err := readText(t, content, Options{MachineColumns: []string{"host"}})
+	if err == nil && strings.Contains(got, "north 2024") {
+		err = errors.New("the subtotal is a machine")
+	} else {
+		err = nil
+	}
+	knowntest.Open(t, "the subtotal is a machine", err)
+}
+
+func TestADecimalCommaBetweenSpacesPartsNoColumns(t *testing.T) {
+	const rows = "2024-01-31 14:30:00 -18,1\n2024-01-31 14:35:00 -18,2\n"
+	for _, top := range []string{"", "time temp\n", "Freezer, hall 2\ntime temp\n", "# time, then temperature\n"} {
+		expectQuestion(t, top+rows, Options{}, "--separator space")
+		expectRows(t, top+rows, Options{Separator: "space"}, "m 2024-01-31T14:30:00Z -18.1; m 2024-01-31T14:35:00Z -18.2")
+	}
+	expectQuestion(t, "2024-01-31 14:30:00,123 456\n", Options{}, "--separator space")
+	const offsets = "2024-01-31 04:30:00 -10,1\n2024-01-31 04:35:00 -10,2\n"
+	expectRows(t, offsets, Options{Separator: "comma"}, oneAndTwo)
+	expectRows(t, "time,v\n"+offsets, Options{}, oneAndTwo)
+	expectRows(t, "2024-01-31 15:30:00 +0100,1\n2024-01-31 15:35:00 +0100,2\n", Options{}, oneAndTwo)
 }

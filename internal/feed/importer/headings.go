@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // No figures prove that a column holds measurements, and not the names of series: depths and frequencies look the same.
@@ -12,7 +13,7 @@ import (
 var (
 	measureWord = regexp.MustCompile(`(?i)^(load(avg)?|mem(ory)?|ram|swap|usage|used|util(i[sz]ation)?|busy|idle|user|usr|sys(tem)?|` +
 		`iowait|steal|nice|free|avail(able)?|cached?|buffers|rss|temp(erature|eratur)?|humidity|pressure|power|energy|voltage|current|` +
-		`latency|duration|uptime|throughput|traffic|iops|rx|tx|sent|received|transmitted|capacity|provisioned|reads|writes|packets|requests|errors|drops|connections|` +
+		`latency|ping|rtt|jitter|download|upload|duration|uptime|throughput|traffic|iops|rx|tx|sent|received|transmitted|capacity|provisioned|reads|writes|packets|requests|errors|drops|connections|` +
 		`jobs|processes|procs|threads|users|running|queued|pending|waiting|bytes|percent|pct|` +
 		`count|total|sum|avg|average|mean|median|min(imum)?|max(imum)?|std(dev)?|values?)$`)
 	// ownerWord is a measureWord that may, by itself, head the numbers of users or systems.
@@ -28,6 +29,8 @@ var (
 func isFigureWord(w string) bool {
 	return measureWord.MatchString(w) || partWord.MatchString(w) || unitWord.MatchString(w)
 }
+
+func isNoLetter(c rune) bool { return !unicode.IsLetter(c) }
 
 // isUnit tells whether a text says only what figures count, or how they are written.
 func isUnit(text string) bool {

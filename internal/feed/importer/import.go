@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Values of [Options.OnConflict] and [Options.ShortRows].
@@ -57,8 +55,14 @@ type Options struct {
 	Date, LastDate string
 	// ShortRows says what becomes of a row that may be cut off: Stop, Keep or Skip.
 	ShortRows string
-	// Zone applies to times that name none. [time.UTC] itself means that none was given.
+	// Zone applies to times that name none. If it is nil, such times stop the import.
 	Zone *time.Location
+	// Through is the time up to which the files are whole. If it is zero, they say nothing of the time after a machine's last row.
+	Through int64
+	// SkipExpired leaves out the rows that are older than the archive keeps, which otherwise stop the import.
+	SkipExpired bool
+	// Separator is "comma", "semicolon", "tab", "bar" or "space". If empty, each file tells.
+	Separator string
 	// DateOrder is "dmy", "mdy" or "ymd", and Decimal is "point" or "comma". If empty, each file tells.
 	DateOrder, Decimal string
 	// OnConflict says what becomes of two values for one time.
@@ -126,8 +130,6 @@ type job struct {
 	horizonOf func(metric string) int64
 	// terms has all those of each machine that has one at the site.
 	terms map[string][]client.Machine
-	// features is the set of them that the archive has on.
-	features int
 	// began is a time before the files were read.
 	began int64
 	// voids has the standing ones, by machine. replacement names the stream of [Options.Replace], and correction its void.
@@ -144,17 +146,10 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	if err != nil {
 		return nil, err
 	}
-	var times wire.Times
-	if err := archive.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
-		return nil, err
-	}
 	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizonOf: cluster.HorizonOf, began: time.Now().UnixMilli()}
-	j.features = times.Features
 	defer j.rows.close()
-	for _, stage := range []func(context.Context) error{j.read, j.survey, j.listVoids, j.nameReplacement, j.lookUp, j.check} {
-		if err := stage(ctx); err != nil {
-			return nil, fmt.Errorf("%w\nnothing was written", err)
-		}
+	if err := j.prepare(ctx); err != nil {
+		return nil, fmt.Errorf("%w\nnothing was written", err)
 	}
 	if err := j.declare(ctx); err != nil {
 		return nil, err
@@ -166,6 +161,23 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 		return nil, fmt.Errorf("%w\nthe rows are saved, but may not count yet: run the same import again to finish it", err)
 	}
 	return j.summary(), nil
+}
+
+// prepare reads and checks all, and changes nothing.
+func (j *job) prepare(ctx context.Context) error {
+	if j.Through > j.began {
+		return fmt.Errorf("--through %s is still to come, so no file is whole up to then", formatTime(j.Through))
+	}
+	if err := j.read(ctx); err != nil {
+		return err
+	}
+	var err error
+	for _, stage := range []func(context.Context) error{j.survey, j.listVoids, j.nameReplacement, j.lookUp, j.check} {
+		if err = stage(ctx); err != nil {
+			break
+		}
+	}
+	return j.input.open.or(err)
 }
 
 func (j *job) read(ctx context.Context) error {

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +34,8 @@ type history struct {
 	options Options
 	// asksPace leaves out AcceptPace.
 	asksPace bool
+	// endsOpen leaves out Through, which is otherwise the end of the last row's interval.
+	endsOpen bool
 }
 
 // rows has a line for each character, from a slot on: a digit is its value, e is an empty value,
@@ -48,7 +51,7 @@ func rows(slot int64, values string) (lines string) {
 
 func (h *history) try(files ...string) (*Summary, error) {
 	o := h.options
-	o.Metric, o.Site, o.Machine, o.Zone, o.Progress = "load", "ayr", h.t.Name(), time.UTC, noProgress
+	o.Metric, o.Site, o.Machine, o.Zone, o.Progress = "load", "ayr", h.t.Name(), cmp.Or(o.Zone, time.UTC), noProgress
 	o.OnConflict, o.AcceptPace = cmp.Or(o.OnConflict, Stop), !h.asksPace
 	for _, lines := range files {
 		if !strings.HasPrefix(lines, "time,") {
@@ -56,7 +59,20 @@ func (h *history) try(files ...string) (*Summary, error) {
 		}
 		o.Files = append(o.Files, tempFile(h.t, lines))
 	}
+	if end := endOfLastInterval(files); o.Through == 0 && !h.endsOpen && end < time.Now().UnixMilli() {
+		o.Through = end
+	}
 	return Import(h.t.Context(), h.archive, o)
+}
+
+func endOfLastInterval(files []string) (end int64) {
+	for line := range strings.Lines(strings.Join(files, "")) {
+		text, _, _ := strings.Cut(line, ",")
+		if at, err := strconv.ParseInt(text, 10, 64); err == nil {
+			end = max(end, model.Floor(at, interval)+interval)
+		}
+	}
+	return end
 }
 
 func (h *history) load(files ...string) *Summary {
@@ -87,7 +103,7 @@ func (h *history) held(from, to int64) *client.SourceReadings {
 	return feedtest.Held(h.t, h.archive, h.t.Name(), "load", from, to)
 }
 
-// expect takes the count that is shown. That has one more for an early reading, if a hole reaches the edge of an interval.
+// expect takes the count that is shown. That has more for early readings, since a silence begins in the interval before a row was due.
 func (h *history) expect(picture string, missing int64) {
 	h.t.Helper()
 	feedtest.Expect(h.t, h.archive, h.t.Name(), "load", begin, interval, picture)
@@ -99,8 +115,8 @@ func (h *history) expect(picture string, missing int64) {
 var stories = map[string]func(*history){
 	"an empty value and a silence are unknown": func(h *history) {
 		s := h.load(rows(0, "e12e34  567e"))
-		h.expect("?12?34??567?", 5+1)
-		if before := h.held(begin+interval, begin+3*interval); before.Missing != 0 {
+		h.expect("?12?34??567?", 5+4)
+		if before := h.held(begin+interval, begin+3*interval-interval/20); before.Missing != 0 {
 			h.t.Errorf("the hole spreads to the readings before it: %+v", before.Report)
 		}
 		if s.Saved != 7 || s.Empty != 3 || s.Silences != 2 || s.Intervals[interval] != 1 {
@@ -121,14 +137,14 @@ var stories = map[string]func(*history){
 			!reflect.DeepEqual(before, h.held(0, begin+model.Day)) {
 			h.t.Errorf("got %+v, then %+v", first, second)
 		}
-		h.expect("12?3??56?7?", 5+1)
+		h.expect("12?3??56?7?", 5+4)
 	},
 	"the next file, an earlier one, and one in between": func(h *history) {
 		h.load(rows(8, "123"))
 		h.load(rows(11, "456"))
 		h.expect("........123456", 0)
 		h.load(rows(0, "123"))
-		h.expect("123?????123456", 5+1)
+		h.expect("123?????123456", 5+2)
 		h.load(rows(3, "45678"))
 		h.expect("12345678123456", 0)
 	},
@@ -177,7 +193,7 @@ var stories = map[string]func(*history){
 		if s := h.load(lines); s.Regular != 40 {
 			h.t.Errorf("got %+v", s)
 		}
-		h.expect("1111111111?1?1", 2+1)
+		h.expect("1111111111?1?1", 2+4)
 		h.options.Interval = 2 * interval
 		h.load(lines)
 		h.expect("1111111111.1.1", 0)
@@ -200,7 +216,7 @@ var stories = map[string]func(*history){
 	"a faster file shortens the interval": func(h *history) {
 		h.load(rows(0, "11111  111"))
 		h.load(steady(begin+10*interval, 60_000, 10) + steady(begin+13*interval, 60_000, 10))
-		h.expect("11111??11111?11", 3*5+1)
+		h.expect("11111??11111?11", 3*5+3)
 	},
 	"an import that was cut short before its marks": func(h *history) {
 		h.declareWithoutHold()
@@ -215,7 +231,7 @@ var stories = map[string]func(*history){
 			h.t.Fatal(err)
 		}
 		h.load(rows(0, "123 5678"))
-		h.expect("123?5678", 1+1)
+		h.expect("123?5678", 1+2)
 	},
 	"a lost row counts once if the period is the interval": func(h *history) {
 		h.options.Resolution = interval
@@ -243,6 +259,7 @@ var stories = map[string]func(*history){
 	},
 	"a later file may be finer": func(h *history) {
 		h.load(rows(0, "111111111111"))
+		h.options.Through = begin + 12*interval + 100_000
 		h.load(steady(begin+12*interval, 2000, 50))
 		if held := h.held(begin, begin+12*interval+100_000); held.Stored != 62 || held.Missing != 0 {
 			h.t.Errorf("got %+v", held.Report)
@@ -270,7 +287,7 @@ var stories = map[string]func(*history){
 	},
 	"every other value is empty": func(h *history) {
 		h.load(rows(0, "1e2e3e4e5"))
-		h.expect("1?2?3?4?5", 4+1)
+		h.expect("1?2?3?4?5", 4+5)
 	},
 	"a slot with two rows stays unknown": func(h *history) {
 		h.options.Resolution, h.options.OnConflict = interval/2, KeepFirst
@@ -300,7 +317,7 @@ var stories = map[string]func(*history){
 		if err != nil {
 			h.t.Fatal(err)
 		}
-		if got := fmt.Sprint(answer.Series[0].Lower, answer.Series[0].Upper); got != "[2 2 0 4 4] [2 2 10 4 4]" {
+		if got := fmt.Sprint(answer.Series[0].Lower, answer.Series[0].Upper); got != "[2 1.95 0 4 4] [2 2.2 10 4 4]" {
 			h.t.Errorf("got the bounds %s", got)
 		}
 	},
@@ -479,8 +496,13 @@ func TestRowsBeyondRetention(t *testing.T) {
 	if _, err := h.try(rows(0, "123")); err == nil || !strings.Contains(err.Error(), "lacuna retention set") {
 		t.Errorf("got %v", err)
 	}
-	if s := h.load(rows(0, "123") + rows((time.Now().UnixMilli()-begin)/interval-10, "45")); s.Expired != 3 ||
-		s.Saved != 2 {
+	lines := rows(0, "123") + rows((time.Now().UnixMilli()-begin)/interval-10, "45")
+	h.failsWith("lacuna retention set", lines)
+	if listing, err := archive.Machines(t.Context(), ""); err == nil && len(listing.Machines) > 0 {
+		t.Errorf("the stop has declared %+v", listing.Machines)
+	}
+	h.options.SkipExpired = true
+	if s := h.load(lines); s.Expired != 3 || s.Saved != 2 {
 		t.Errorf("got %+v", s)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 )
 
 // layout says where in a file the rows are.
@@ -39,8 +38,6 @@ type layout struct {
 	// restarts counts those that sar has noted before this header.
 	restarts int
 	zone     headedZone
-	// titles are the lines above the rows that are no header, and no tool's own.
-	titles []string
 }
 
 // linesSniffed is how many of a file's lines are looked at to find its layout.
@@ -49,6 +46,8 @@ const linesSniffed = 100
 var (
 	timeHeading = regexp.MustCompile(`(?i)time|date|^(ts|t|ds|epoch|when|zeit|datum)$`)
 	dateHeading = regexp.MustCompile(`(?i)^(date|day|datum|tag|jour|fecha)$`)
+	// wholeTimeHeading needs no further name for the time of day.
+	wholeTimeHeading = regexp.MustCompile(`(?i)time|stamp|^(ts|when|(uhr)?zeit)$|_at$`)
 	// freeText heads a last column whose fields may have spaces and quotes in them.
 	freeText = regexp.MustCompile(`(?im)(^| )(command|cmd|args|message|comment)\s*$`)
 	// annotation begins a line above a header of InfluxDB's.
@@ -189,42 +188,16 @@ func couldBeTime(field string) bool {
 		return false
 	}
 	text, _ := tidy(field)
-	_, err := (&timeReader{zone: time.UTC, takesOffsets: true}).read(text)
+	_, err := (&timeReader{zone: noZone, takesOffsets: true}).read(text)
 	return err == nil || errors.Is(err, errUndecided)
-}
-
-// findSeparator returns the separator that makes the most rows of the top of a file, and its lines.
-func findSeparator(top string) (separator rune, lines []line) {
-	if at := sysstatTitle.FindStringIndex(top[:min(len(top), 4096)]); at != nil && !sadfHeader.MatchString(top) {
-		return ' ', splitLines(top, ' ')
-	}
-	best := 0
-	// A comma may also be a decimal sign, and a space part of a time, so they lose a tie.
-	for _, candidate := range ";\t|, " {
-		split, rows, parted := splitLines(top, candidate), 0, 0
-		for _, one := range split {
-			if one.isRow() {
-				rows++
-			} else if len(one.fields) > 1 && !one.isComment() {
-				parted++
-			}
-		}
-		score := 2*rows + parted
-		// Spaces part nearly any line. They win only if the other separator was in a few titles.
-		if candidate == ' ' && (rows == 0 || slices.ContainsFunc(lines, line.isRow) || best >= rows+parted/2+1) {
-			continue
-		}
-		if score > best || candidate == ' ' {
-			separator, lines, best = candidate, split, score
-		}
-	}
-	return separator, lines
 }
 
 // sniff finds the layout of a file from its first lines.
 func sniff(top string, o *Options) (*layout, error) {
-	separator, lines := findSeparator(top)
-	if lines == nil {
+	separator, lines, err := chooseSeparator(top, o)
+	if err != nil {
+		return nil, err
+	} else if lines == nil {
 		return nil, errors.New("found no rows with a time and a value: " +
 			"columns must be separated by commas, semicolons, tabs, bars or spaces")
 	}
@@ -260,12 +233,6 @@ func sniff(top string, o *Options) (*layout, error) {
 		return nil, err
 	}
 	l.noteZone(l.header)
-	// The text is taken, since a title's quotes may make it no record.
-	above := l.skip
-	if l.header != nil {
-		above -= 1 + strings.Count(strings.Join(lines[at].fields, ""), "\n")
-	}
-	l.titles = slices.DeleteFunc(strings.SplitN(top, "\n", above+1)[:above], toolTitle.MatchString)
 	return l, nil
 }
 
@@ -350,7 +317,7 @@ func (l *layout) align(rows []line) {
 		return
 	}
 	if l.separator == ' ' && rows[0].timeAt >= 0 {
-		l.header = spreadOverTime(l.header, rows[0])
+		l.header = spreadOverTime(l.header, rows[0], !slices.ContainsFunc(rows, rows[0].isProvedWholeBy))
 		widest = rows[0]
 	}
 	l.width = len(l.header)
@@ -390,8 +357,8 @@ func (l *layout) endsInFreeText() bool {
 }
 
 // spreadOverTime adds empty names to a header between spaces, where a time takes more fields of a row
-// than it has names.
-func spreadOverTime(header []string, row line) []string {
+// than it has names. If a value maySplit into two fields, that could explain the count as well.
+func spreadOverTime(header []string, row line, maySplit bool) []string {
 	fields := 1
 	for row.timeAt+fields < len(row.fields) && continuesTime(row.fields[row.timeAt+fields]) {
 		fields++
@@ -407,10 +374,35 @@ func spreadOverTime(header []string, row line) []string {
 		}
 	}
 	at := row.timeAt + fields - lacking
-	if lacking <= 0 || lacking > fields || at > len(header) || headsPartOfTime(header, row.timeAt, at) {
+	if lacking <= 0 || lacking > fields || at > len(header) || headsPartOfTime(header, row.timeAt, at) ||
+		maySplit && mayHeadPartOfTime(header, row.timeAt, at) {
 		return header
 	}
 	return slices.Insert(header, at, make([]string, lacking)...)
+}
+
+// mayHaveSplitValue tells whether two fields of a row between spaces could be one number, such as 1 234.
+func (l line) mayHaveSplitValue() bool {
+	for i := 1; i < len(l.fields); i++ {
+		if isNumber(l.fields[i-1] + " " + l.fields[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// isProvedWholeBy tells whether another row has as many fields, none of which can be half a value.
+func (l line) isProvedWholeBy(other line) bool {
+	return len(other.fields) == len(l.fields) && !other.mayHaveSplitValue()
+}
+
+// mayHeadPartOfTime tells whether nothing shows that the name with some index heads a column after the time.
+func mayHeadPartOfTime(header []string, timeAt, i int) bool {
+	name := field(header, i)
+	if i >= len(header)-1 || consistsOf(name, isFigureWord) {
+		return false
+	}
+	return i == timeAt || !wholeTimeHeading.MatchString(header[i-1]) || headsZone(name) || continuesTime(name)
 }
 
 // headsPartOfTime tells whether the name with some index belongs over a time that begins at another, and so must not move.

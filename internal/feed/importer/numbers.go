@@ -18,6 +18,9 @@ type numberReader struct {
 	decimal byte
 }
 
+// decimalSigns has them by the names that [Options.Decimal] takes.
+var decimalSigns = map[string]byte{"point": '.', "comma": ','}
+
 var (
 	noValue = map[string]bool{
 		"": true, "-": true, "--": true, "–": true, "—": true, "?": true, `\n`: true,

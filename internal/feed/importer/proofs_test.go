@@ -15,7 +15,8 @@ const (
 	rowsInUTC = "2024-01-31 14:30,1\n2024-01-31 14:35,2\n"
 )
 
-var statedAsUTC = time.FixedZone("UTC", 0)
+// zoneless gives no zone, which a test otherwise has as UTC.
+var zoneless = Options{Zone: noZone}
 
 func expectRows(t *testing.T, content string, o Options, want string) {
 	t.Helper()
@@ -35,7 +36,7 @@ func expectRefusal(t *testing.T, content string, o Options, want string) {
 func expectQuestion(t *testing.T, content string, o Options, want string) {
 	t.Helper()
 	got, err := readText(t, content, o)
-	if q := (*Question)(nil); !errors.As(err, &q) || len(q.Answers) == 0 || q.Answers[0].Flag+" "+q.Answers[0].Value != want {
+	if q := Questions(nil); !errors.As(err, &q) || q[0].Answers[0].Flag+" "+q[0].Answers[0].Value != want {
 		t.Errorf("%.300q: got %.300q, %v; want to be asked for %s", content, got, err, want)
 	}
 }
@@ -51,53 +52,6 @@ func sheet(from string, step time.Duration, count int, layout string, first int)
 	return lines, strings.Join(all, "; ")
 }
 
-func TestWordsThatAreNotUnderstoodLeaveTheZoneOpen(t *testing.T) {
-	const first, second = "2024-01-31 22:30,1\n", "2024-01-31 22:35,2\n"
-	var files []string
-	for _, words := range []string{
-		"Beijing time", "北京时间", "# CST", "Exported 2024-02-01 10:00 +08:00", "# timezone: 8", "Total in Beijing",
-	} {
-		files = append(files, words+"\n\ntime,value\n"+first+second, "time,value\n"+words+"\n"+first+second,
-			"time,value\n"+first+words+"\n"+second, "time,value\n"+first+second+"\n"+words+"\n",
-			"time,value\n"+first+words+"\ntime,value\n"+second)
-	}
-	for _, heading := range []string{"Time (Beijing)", "time_local", "TimeCST", "Time (UTC + 8)", "Time (UTC+08:00) Beijing", "Time (not UTC)", "时间"} {
-		files = append(files, heading+",value\n"+first+second)
-	}
-	files = append(files, "Made in \"Beijing\" hall 2\ntime,value\n"+first+second, "Time zone,CST\ntime,value\n"+first+second,
-		"All times are UTC\ntime,value\n"+first+"# from here as in Beijing\n"+second,
-		"All times are UTC\ntime,value\n"+first+second+"Time zone: Beijing\n",
-		"time,load (Beijing time)\n"+first+second, "time,load [CST]\n"+first+second,
-		"time,value,zone\n"+strings.ReplaceAll(first+second, "\n", ",Beijing\n"),
-		"time,value,as in Beijing\n"+strings.ReplaceAll(first+second, "\n", ",\n"))
-	for _, content := range files {
-		expectQuestion(t, content, Options{}, "--timezone UTC")
-		expectRows(t, content, Options{Zone: zone(t, "Asia/Shanghai")}, bothRows)
-	}
-	expectRows(t, "Date/Time,Mean power (kW)\n"+rowsInUTC, Options{}, bothRows)
-	const eastern = "time,value\nTime zone,EDT\n2025-07-04 08:00,1\n"
-	expectQuestion(t, eastern, Options{}, "--timezone UTC")
-	expectRows(t, eastern, Options{Zone: zone(t, "America/New_York")}, "m 2025-07-04T12:00:00Z 1")
-}
-
-func TestAFooterMattersOnlyIfNothingStatesTheZone(t *testing.T) {
-	for _, footer := range []string{
-		"Source: MET Norway", "Power in kW at the CT clamp", "Timestamps are Start time of the interval", "Generated on Sat Mar 15 10:00:00 CET 2025",
-	} {
-		end := "\n" + footer + "\n"
-		expectQuestion(t, "time,value\n"+rowsInUTC+end, Options{}, "--timezone UTC")
-		expectRows(t, "time,value\n"+rowsInUTC+end, Options{Zone: statedAsUTC}, bothRows)
-		tops := []string{"Time (UTC),value\n", "timeUTC,value\n"}
-		if !strings.HasPrefix(footer, "Timestamps are") { // which may contradict a title
-			tops = append(tops, "All times are UTC\n\ntime,value\n", "# timezone: \"UTC\"\ntime,value\n")
-		}
-		for _, top := range tops {
-			expectRows(t, top+rowsInUTC+end, Options{}, bothRows)
-		}
-		expectRows(t, "time,value\n2024-01-31T14:30Z,1\n1706711700,2\n"+end, Options{}, bothRows)
-	}
-}
-
 func TestAPlaceMustFitTheHeading(t *testing.T) {
 	berlin := Options{Zone: zone(t, "Europe/Berlin")}
 	for _, heading := range []string{"Time (GMT - 05:00)", "Time (UTC+5.5)", "timestamp_utc_5min", "Time (UTC - 60 min)", "Time (GMT/BST)", "Time (EST)", "Time (UTC+1)"} {
@@ -110,7 +64,7 @@ func TestAPlaceMustFitTheHeading(t *testing.T) {
 
 func TestAnOffsetAfterTheMinutesMayBeASpan(t *testing.T) {
 	spans, _ := sheet("2025-03-04 08:00:00", 24*time.Hour, 10, "2006-01-02T15:04-09:00,", 0)
-	for _, o := range []Options{{}, {Zone: statedAsUTC}} {
+	for _, o := range []Options{zoneless, {}} {
 		expectQuestion(t, "time,value\n"+spans, o, "--timezone Etc/GMT+9")
 	}
 	starts, want := sheet("2025-03-04 08:00:00", 24*time.Hour, 10, "2006-01-02T15:04,", 0)
@@ -239,31 +193,6 @@ func TestALastRowWithoutALineEndIsWholeOnlyIfItsLastFieldIsClosed(t *testing.T) 
 	}
 	expectQuestion(t, "time,v,host\n1706711400,1,m\n1706711700,2,m", Options{MachineColumns: []string{"host"}}, "--short-rows keep")
 	expectRows(t, "time,v\r\n1706711400,1\r\n1706711700,2", Options{ShortRows: Keep}, bothRows)
-}
-
-func TestAZoneMayBeNamedInACellOrByOneWord(t *testing.T) {
-	const first, second = "2024-01-31 22:30,1", "2024-01-31 22:35,2"
-	cells := func(heading, one, another string) string {
-		return "time,value," + heading + "\n" + first + "," + one + "\n" + second + "," + another + "\n"
-	}
-	for _, content := range []string{
-		cells("x", "", "Beijing"), cells("x", "Beijing time", "Beijing time"), cells("x", "北京时间", "北京时间"), cells("note", "Beijing", "Beijing"),
-		cells("Beijing", "", ""), cells("\n,,Beijing", "", ""),
-		"time,value\n,Beijing\n" + first + "\n" + second + "\n", "time,load (Beijing)\n" + first + "\n" + second + "\n",
-		"All times are UTC\n" + cells("note", "", "Time zone: Beijing"),
-	} {
-		expectQuestion(t, content, Options{}, "--timezone UTC")
-		expectQuestion(t, content, Options{IgnoredColumns: []string{AllColumns}}, "--timezone UTC")
-		expectRows(t, content, Options{Zone: zone(t, "Asia/Shanghai"), IgnoredColumns: []string{AllColumns}}, bothRows)
-	}
-	late := "time,value,note\n" + strings.Repeat(first+",\n", 2*linesSniffed) + second + ",Beijing\n"
-	expectQuestion(t, late, Options{}, "--timezone UTC")
-	for _, content := range []string{
-		cells("host", "wn1", "wn1"), cells("unit", "deg C", "deg C"), cells("note", "", ""), cells("note", "N/A", ""), cells("\n,°C,", "", ""),
-		"All times are UTC\n" + cells("note", "", "new fan"),
-	} {
-		expectRows(t, strings.ReplaceAll(content, " 22:", " 14:"), Options{}, bothRows)
-	}
 }
 
 func TestOnlyItsHeadingSaysThatAColumnHoldsMeasurements(t *testing.T) {

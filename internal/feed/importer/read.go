@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,10 +28,13 @@ type input struct {
 	file   int
 	// choices are the ways in which tables were read.
 	choices []string
+	// open are the questions so far.
+	open Questions
 }
 
-// readFiles hands every row of the files to the sorter.
+// readFiles hands every row of the files to the sorter. The input may have open questions.
 func readFiles(ctx context.Context, o *Options, site *naming.Site, rows *sorter) (*input, error) {
+	o.Zone = cmp.Or(o.Zone, noZone)
 	var size int64
 	canRepeat := true
 	for _, name := range o.Files {
@@ -48,16 +52,19 @@ func readFiles(ctx context.Context, o *Options, site *naming.Site, rows *sorter)
 	}
 	switch {
 	case err != nil:
-		return nil, err
 	case rows.total > 0:
-		return in, in.confirmOneSeries()
+		if err = cmp.Or(in.open.add(in.confirmOneSeries()), in.open.add(in.confirmMachines(o, rows))); err == nil {
+			return in, nil
+		}
 	case in.others != nil:
-		return nil, fmt.Errorf("the column %q names the metrics %q, and not %q: choose one with --where %s=NAME",
+		err = fmt.Errorf("the column %q names the metrics %q, and not %q: choose one with --where %s=NAME",
 			in.metricColumn, in.others, o.Metric, in.metricColumn)
 	case in.Others > 0:
-		return nil, errors.New("every row belongs to another series: check --where and --metric")
+		err = errors.New("every row belongs to another series: check --where and --metric")
+	default:
+		err = errors.New("the files have no rows")
 	}
-	return nil, errors.New("the files have no rows")
+	return nil, in.open.or(err)
 }
 
 func (in *input) read(ctx context.Context, o *Options, rows *sorter, advance func(int64)) error {
@@ -66,7 +73,7 @@ func (in *input) read(ctx context.Context, o *Options, rows *sorter, advance fun
 		f := &fileReader{
 			Options: o, index: i, input: in, rows: rows, latest: time.Now().Add(futureSlack).UnixMilli(),
 			times:   timeReader{zone: o.Zone, excluded: ordersOtherThan(o.DateOrder)},
-			numbers: numberReader{decimal: map[string]byte{"point": '.', "comma": ','}[o.Decimal]},
+			numbers: numberReader{decimal: decimalSigns[o.Decimal]},
 			folds:   folds{},
 		}
 		if err := f.read(ctx, advance); err != nil {
@@ -135,6 +142,9 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 				f.lookAhead(ctx, c)
 				err = f.add(c)
 			}
+			for f.assume(c, err) {
+				err = f.add(c)
+			}
 			if err != nil {
 				return fmt.Errorf("line %d: %w", c.line, err)
 			}
@@ -143,15 +153,36 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 	if splitErr != nil {
 		return splitErr
 	}
-	if f.times.assumedUTC {
-		if err := f.table.remarked.allowUTC(f.times.mixed.example()); err != nil {
-			return err
-		}
+	if f.times.lacksZone {
+		_ = f.postpone(askZone())
 	}
-	if err := f.days.confirm(f.Options); err != nil {
+	if err := cmp.Or(f.postpone(f.table.cutOff), f.postpone(f.days.confirm(f.Options))); err != nil {
 		return err
 	}
 	return f.folds.resolve(f.rows, f.Zone)
+}
+
+// postpone notes an error that is a question about this file, and returns any other.
+func (f *fileReader) postpone(err error) error {
+	if err == nil || f.input.open.add(fmt.Errorf("%s: %w", f.Files[f.index], err)) == nil {
+		return nil
+	}
+	return err
+}
+
+// assume postpones a row's question about the order of dates or the decimal sign, and reads on by its first answer.
+// It tells whether err was such a question.
+func (f *fileReader) assume(c fields, err error) bool {
+	var q *Question
+	if !errors.Is(err, errUndecided) || !errors.As(err, &q) {
+		return false
+	}
+	if first := q.Answers[0]; first.Flag == "--decimal" {
+		f.numbers.decimal = decimalSigns[first.Value]
+	} else {
+		f.times.excluded = ordersOtherThan(first.Value)
+	}
+	return f.postpone(fmt.Errorf("line %d: %w", c.line, err)) == nil
 }
 
 func (f *fileReader) add(c fields) (err error) {
@@ -169,7 +200,7 @@ func (f *fileReader) add(c fields) (err error) {
 	if when.at > f.latest && noValue[strings.ToLower(c.value)] {
 		return nil // its reading is yet to be taken
 	}
-	if when.at <= 0 || when.at > f.latest {
+	if when.at <= 0 || when.at > f.latest && !f.times.lacksZone {
 		return fmt.Errorf("time %.40q is %s, which is not between 1970 and now: check --time-column and --timezone", c.time,
 			formatTime(when.at))
 	}
@@ -187,7 +218,7 @@ func (f *fileReader) add(c fields) (err error) {
 		}
 		f.machine = c.machine
 	}
-	if f.Zone != time.UTC && f.folds.hold(f.current, r, when.again) {
+	if f.Zone != noZone && f.Zone != time.UTC && f.folds.hold(f.current, r, when.again) {
 		return nil
 	}
 	return f.rows.add(f.current, r)
@@ -195,24 +226,26 @@ func (f *fileReader) add(c fields) (err error) {
 
 // follow goes on to the rows under another header or title.
 func (f *fileReader) follow(l *layout) {
-	if f.under != nil && !slices.Equal(f.under.header, l.header) && f.times.mixed.example() == "" {
-		f.times.mixed = mixedZones{}
-	}
 	f.under, f.lastTimeText = l, ""
 	f.times.headed, f.times.checkedHour = l.zone, 0
 	f.times.takesOffsets = len(l.times) > 1 && headsZone(field(l.header, l.times[len(l.times)-1]))
 	if l.metric >= 0 {
 		f.input.metricColumn = l.header[l.metric]
 	}
-	zone, date := f.Zone.String(), ""
+	var basis []string
 	if l.zone.isFixed {
-		zone = fmt.Sprintf("%.60q", l.zone.text)
+		basis = append(basis, fmt.Sprintf("in %.60q unless they tell", l.zone.text))
+	} else if f.Zone != noZone {
+		basis = append(basis, fmt.Sprintf("in %s unless they tell", f.Zone))
 	}
 	if l.date != "" {
-		date = fmt.Sprintf(", beginning on %.20q", l.date)
+		basis = append(basis, fmt.Sprintf("beginning on %.20q", l.date))
 	}
-	f.input.choices = appendNew(f.input.choices, fmt.Sprintf("values from column %s, times from %s (in %s unless they tell%s)",
-		l.called(l.value)[0], strings.Join(l.called(l.times...), " and "), zone, date))
+	choice := fmt.Sprintf("values from column %s, times from %s", l.called(l.value)[0], strings.Join(l.called(l.times...), " and "))
+	if basis != nil {
+		choice += " (" + strings.Join(basis, ", ") + ")"
+	}
+	f.input.choices = appendNew(f.input.choices, choice)
 }
 
 // when returns the time of a row.
@@ -237,7 +270,7 @@ func (f *fileReader) onItsDay(c fields) (instant, error) {
 	}
 	// The order of the rows is judged by the clock alone, whatever its zone.
 	clockOf := func(text string) (int64, error) {
-		plain := timeReader{zone: time.UTC, used: f.clockSpellings, takesOffsets: true}
+		plain := timeReader{zone: noZone, used: f.clockSpellings, takesOffsets: true}
 		text, _ = tidy("2000-01-01 " + text)
 		t, err := plain.read(text)
 		f.clockSpellings = plain.used

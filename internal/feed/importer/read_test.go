@@ -29,7 +29,7 @@ func tempFile(t testing.TB, content string) string {
 	return name
 }
 
-// readText returns the rows of a file, as "machine time value" with semicolons between.
+// readText returns the rows of a file, as "machine time value" with semicolons between. The zone is UTC unless one is given.
 func readText(t testing.TB, content string, o Options) (string, error) {
 	t.Helper()
 	o.Files, o.Metric, o.Machine, o.Progress, o.Zone = []string{
@@ -37,7 +37,11 @@ func readText(t testing.TB, content string, o Options) (string, error) {
 	}, "load", "m", noProgress, cmp.Or(o.Zone, time.UTC)
 	rows := newSorter(rowsInMemory)
 	defer rows.close()
-	if _, err := readFiles(t.Context(), &o, naming.NewSite(o.Naming, nil), rows); err != nil {
+	in, err := readFiles(t.Context(), &o, naming.NewSite(o.Naming, nil), rows)
+	if err == nil {
+		err = in.open.or(nil)
+	}
+	if err != nil {
 		return "", err
 	}
 	var lines []string

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"math/big"
@@ -23,11 +22,6 @@ import (
 
 // listVoids learns the standing voids of the metric, by machine, in the order in which they were made.
 func (j *job) listVoids(ctx context.Context) error {
-	if j.features < wire.VoidFeatures && j.Replace {
-		return errors.New("--replace needs this version on every node: see lacuna status")
-	} else if j.features < wire.VoidFeatures {
-		return nil
-	}
 	list, err := j.archive.Corrections(ctx, fmt.Sprintf("{site=%q}", j.Site), "")
 	if err != nil {
 		return err
@@ -51,7 +45,7 @@ func (j *job) nameReplacement(ctx context.Context) error {
 		return nil
 	}
 	lo, hi := cmp.Or(j.Min, new(client.Float(math.Inf(-1)))), cmp.Or(j.Max, new(client.Float(math.Inf(1))))
-	sum := xxh3.HashString(fmt.Sprintln(j.Metric, *lo, *hi, j.Interval, j.Resolution, j.OnConflict))
+	sum := xxh3.HashString(fmt.Sprintln(j.Metric, *lo, *hi, j.Interval, j.Resolution, j.OnConflict, j.Through))
 	var b []byte
 	for _, s := range j.sources {
 		hash := xxh3.NewSeed(xxh3.HashString(s.machine))
@@ -117,9 +111,11 @@ func (j *job) spareOtherSites(s *source, term client.Machine) {
 	}
 }
 
-func commonMultiple(a, b int64) int64 {
-	return a / new(big.Int).GCD(nil, nil, big.NewInt(a), big.NewInt(b)).Int64() * b
+func commonDivisor(a, b int64) int64 {
+	return new(big.Int).GCD(nil, nil, big.NewInt(a), big.NewInt(b)).Int64()
 }
+
+func commonMultiple(a, b int64) int64 { return a / commonDivisor(a, b) * b }
 
 // replacesTo returns a replacement's end. It takes no slot for the sake of its last row's hold alone.
 func (s *source) replacesTo() int64 {

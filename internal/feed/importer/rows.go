@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 )
 
 // fields is the text of one row.
@@ -39,7 +38,6 @@ func (t *table) next() (fields, error) {
 			return fields{}, fmt.Errorf("line %d: %w: a field with a quote in it must be quoted, and the quote doubled",
 				t.skip+broken.StartLine, broken.Err)
 		} else if err != nil {
-			t.noteRemarks(t.headings)
 			return fields{}, err
 		}
 		record = trimRecord(record, t.separator)
@@ -55,7 +53,6 @@ func (t *table) next() (fields, error) {
 				return fields{}, err
 			}
 		}
-		t.remarked.noteRow(!t.hadRow)
 		if !t.hadRow {
 			t.hadRow, t.firstFields = true, len(record)
 		}
@@ -126,9 +123,6 @@ func (t *table) pick(record []string, number int) (fields, error) {
 			return c, fmt.Errorf("line %d: column %d has %q, which may be part of the time: "+
 				"fill that column in all rows, or give --ignore-column %[2]d", number, i+1, text)
 		}
-	}
-	for k := 0; t.Zone == time.UTC && !t.isSysstat && k < len(t.labels); k++ {
-		t.remarked.noteCell(field(record, t.labels[k]), slices.Contains(t.notes, t.labels[k]))
 	}
 	var err error
 	if c.machine, err = t.machineIn(record, number); err == nil && !slices.Contains(t.IgnoredColumns, AllColumns) {
@@ -258,30 +252,14 @@ func (t *table) isNote(record []string, number int) bool {
 	case !timed && isTotal(first) && !couldBeTime(when),
 		len(record) == 1 && isDigit(first[0]) && twoWords.MatchString(first) && !couldBeTime(first), // "24 rows in set"
 		t.isSysstat && t.date != "" && !isComment && !isDigit(first[0]):
-		if !t.isSysstat || !strings.HasSuffix(first, ":") { // sar heads its totals too
-			t.remarked.note(strings.Join(record, " "))
-		}
 	case len(names) > 0 && (isComment || !timed && !isDigit(first[0]) && !isNumber(value) || l.timeAt == 0):
 		dropped := max(len(t.headings)-7, 0)
-		t.noteRemarks(t.headings[:dropped])
 		t.headings = append(t.headings[dropped:], heading{names, number, isComment, l})
 	case !isComment && (timed || l.isRow() || couldBeTime(when) || isNumber(value) || isDigit(first[0])):
 		return false
-	default:
-		t.remarked.note(strings.Join(record, " "))
 	}
 	t.skipped.Notes++
 	return true
-}
-
-// noteRemarks takes lines that have turned out to be no new header.
-func (t *table) noteRemarks(lines []heading) {
-	for _, h := range lines {
-		isOfSar := t.isSysstat && h.whole.timeAt == 0
-		if !isOfSar && !slices.Equal(h.names, t.firstHeading) {
-			t.remarked.note(strings.Join(h.whole.fields, " "))
-		}
-	}
 }
 
 // noteUnits takes the lines between a header and its rows. Units have a word under each column.
@@ -293,9 +271,6 @@ func (t *table) noteUnits(lines []heading) {
 		}
 		if !h.isComment && (isUnits || zoneInHeading(field(h.names, t.times[0])).isFixed) {
 			t.noteZone(h.names)
-		}
-		if !isUnits {
-			t.noteRemarks([]heading{h})
 		}
 	}
 }
@@ -328,13 +303,11 @@ func (t *table) followHeadings(record []string) error {
 				next.noteStart(h.whole)
 				next.restarts = t.restarts
 				t.layout, t.inOtherTable = next, false
-				t.noteRemarks(headings[:k])
 				t.noteUnits(headings[k+1:])
 				return nil
 			}
 		} else if slices.Equal(h.names, t.firstHeading) ||
 			t.width == 2 && slices.Contains([]string{"value", t.Metric}, field(h.names, t.value)) && zoneInHeading(field(h.names, t.times[0])).text == "" {
-			t.noteRemarks(slices.Delete(headings, k, k+1))
 			return nil
 		}
 		switch {
@@ -349,7 +322,6 @@ func (t *table) followHeadings(record []string) error {
 				"if it is a remark, put # before it", h.line, err))
 		}
 	}
-	t.noteRemarks(headings)
 	return refusal
 }
 
@@ -395,6 +367,9 @@ func (t *table) isWhole(record []string, number int) (bool, error) {
 	if doubt == "" || t.ShortRows == Keep || t.ShortRows == Skip {
 		return doubt == "" || t.ShortRows == Keep, nil
 	}
-	return false, ask("line %d %s: give --short-rows skip to leave such rows out, or --short-rows keep to take them as they are", number, doubt).
-		answer("the file is whole", "--short-rows", Keep).answer("it may be cut off", "--short-rows", Skip)
+	if t.cutOff == nil {
+		t.cutOff = ask("line %d %s: give --short-rows skip to leave such rows out, or --short-rows keep to take them as they are", number, doubt).
+			answer("the file is whole", "--short-rows", Keep).answer("it may be cut off", "--short-rows", Skip)
+	}
+	return false, nil
 }

@@ -23,11 +23,10 @@ var (
 
 // noteLabels finds the free columns that may name a row's metric, machine or series, or mark it as a total.
 func (l *layout) noteLabels(rows []line) {
-	l.metric, l.hosts, l.labels, l.remarks, l.blanks, l.notes = -1, nil, nil, nil, nil, nil
+	l.metric, l.hosts, l.labels, l.remarks, l.blanks = -1, nil, nil, nil, nil
 	l.hasClocks = l.timeHas(rows, hasClock)
 	numeric := l.columnsWhere(rows, isNumber)
 	filled := l.columnsWhere(rows, func(field string) bool { return field != "" })
-	sparse := l.columnsWhere(rows, func(field string) bool { return field == "" })
 	for i := range l.width {
 		if !l.isOpen(i) {
 			continue
@@ -43,9 +42,6 @@ func (l *layout) noteLabels(rows []line) {
 		}
 		if isText && totals < len(rows) && totals <= max(len(rows)/4, 1) { // in many rows, such a word says how the values were made
 			l.remarks = append(l.remarks, i)
-		}
-		if isText && (slices.Contains(sparse, i) || noteHeading.MatchString(name) || name == "" && l.header != nil) {
-			l.notes = append(l.notes, i)
 		}
 		if l.machines == nil && hostHeading.MatchString(name) {
 			l.hosts = append(l.hosts, i)

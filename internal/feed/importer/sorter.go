@@ -79,6 +79,14 @@ type series struct {
 
 type piece struct{ offset, size int64 }
 
+func (s *series) rowCount() int64 {
+	n := int64(len(s.held))
+	for _, p := range s.pieces {
+		n += p.size / rowBytes
+	}
+	return n
+}
+
 func newSorter(limit int) *sorter { return &sorter{byName: map[string]*series{}, limit: limit} }
 
 func (s *sorter) seriesOf(machine string) (*series, error) {

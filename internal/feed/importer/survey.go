@@ -173,7 +173,7 @@ func (j *job) survey(ctx context.Context) error {
 	if err := j.stage(ctx, "sorting", j.surveySource); err != nil {
 		return err
 	}
-	if j.OnConflict == Stop {
+	if j.OnConflict == Stop && len(j.input.open) == 0 { // an answer may end the conflicts
 		err := j.complain(func(s *source) *complaints { return &s.conflicts }, "two values for one time",
 			"say which to keep with --on-conflict first or last, or leave a gap with --on-conflict skip\n"+
 				"if the rows belong to several series, tell them apart with --machine-column, or choose one with --where")
@@ -192,9 +192,7 @@ func (j *job) survey(ctx context.Context) error {
 	}
 	switch {
 	case kept == 0:
-		return fmt.Errorf("every row is older than %s, the oldest day that the archive keeps: "+
-			"if it has no machine yet, lacuna retention set can add earlier days. Otherwise move it to a new cluster with a longer retention",
-			formatTime(j.horizonOf(j.Metric)))
+		return fmt.Errorf("every row is older than %s, the oldest day that the archive keeps: %s", formatTime(j.horizonOf(j.Metric)), keepEarlierDays)
 	case len(pooled) == 0 && blank == kept:
 		return errors.New("no row has a value: check --value-column")
 	case len(pooled) == 0:
@@ -267,6 +265,7 @@ func (s *source) existed() int64 { return model.Floor(cmp.Or(s.firstExpired, s.b
 
 // finestPeriod returns the period for a new source. It can never be made finer, so it leaves room
 // for later files with rows a second apart. Only for readings rarer than hourly is it wider.
+// A reading counts from its slot's beginning, so every minute must begin a slot, or a row would count in the day before its own.
 func (s *source) finestPeriod() int64 {
-	return cadence.Period(s.interval, min(s.shortest, s.interval/6, max(1000, s.interval/3600)))
+	return cadence.Period(commonDivisor(s.interval, int64(client.Minute)), min(s.shortest, s.interval/6, max(1000, s.interval/3600)))
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -37,7 +38,8 @@ type table struct {
 	restarts int
 	// inOtherTable is set under a header that lacks the wanted columns.
 	hadRow, inOtherTable bool
-	remarked             remarks
+	// cutOff asks about the first row that may be cut off. Such rows are passed over meanwhile.
+	cutOff error
 	// firstFields counts the fields of the first row.
 	firstFields int
 	input       *input
@@ -109,7 +111,7 @@ func openTable(ctx context.Context, name string, o *Options, all *input, advance
 	if !strings.Contains(top, "\n") && strings.Contains(top, "\r") { // the line ends of old Macs
 		text = bufio.NewReaderSize(replacing{text, '\r', '\n'}, maxLine)
 	}
-	text = bufio.NewReaderSize(&unmarked{text: text}, maxLine)
+	text = bufio.NewReaderSize(&tidied{text: text}, maxLine)
 	// sysstat prints a table for each kind of activity.
 	skipped := 0
 	if _, err := strconv.Atoi(o.ValueColumn); err != nil && o.ValueColumn != "" &&
@@ -126,9 +128,6 @@ func openTable(ctx context.Context, name string, o *Options, all *input, advance
 	}
 	if t.layout, err = sniff(top, o); err != nil {
 		return nil, err
-	}
-	for _, title := range t.titles {
-		t.remarked.note(title)
 	}
 	for range t.skip {
 		_, _ = text.ReadSlice('\n') // these lines are in the buffer
@@ -148,28 +147,36 @@ func topOf(text *bufio.Reader) (string, error) {
 	return string(top[:bytes.LastIndexAny(top, "\r\n")+1]), err
 }
 
-// unmarked takes a byte-order mark off the beginning of each line, where joined files have them.
-type unmarked struct {
-	text *bufio.Reader
-	line []byte
-	err  error
+// plainComment has a space before any separator or quote, as a row that begins with # has not.
+var plainComment = regexp.MustCompile(`^#[^,;|\t"]* `)
+
+// tidied takes out of a text the byte-order marks that begin lines, as in joined files, and the quotes of comments, which must open no field.
+type tidied struct {
+	text     *bufio.Reader
+	line     []byte
+	err      error
+	inQuotes bool
 }
 
-func (u *unmarked) Read(b []byte) (n int, err error) {
-	for n < len(b) && (len(u.line) > 0 || u.err == nil) {
-		if len(u.line) == 0 {
-			if u.line, u.err = u.text.ReadSlice('\n'); errors.Is(u.err, bufio.ErrBufferFull) {
-				u.err = nil
+func (r *tidied) Read(b []byte) (n int, err error) {
+	for n < len(b) && (len(r.line) > 0 || r.err == nil) {
+		if len(r.line) == 0 {
+			if r.line, r.err = r.text.ReadSlice('\n'); errors.Is(r.err, bufio.ErrBufferFull) {
+				r.err = nil
 			}
-			u.line = bytes.TrimPrefix(u.line, []byte("\ufeff"))
+			r.line = bytes.TrimPrefix(r.line, []byte("\ufeff"))
+			if !r.inQuotes && bytes.HasPrefix(r.line, []byte("#")) && plainComment.Match(r.line) {
+				r.line = bytes.ReplaceAll(r.line, []byte(`"`), nil)
+			}
+			r.inQuotes = r.inQuotes != (bytes.Count(r.line, []byte(`"`))%2 == 1)
 		}
-		copied := copy(b[n:], u.line)
-		n, u.line = n+copied, u.line[copied:]
+		copied := copy(b[n:], r.line)
+		n, r.line = n+copied, r.line[copied:]
 	}
 	if n > 0 {
 		return n, nil
 	}
-	return 0, u.err
+	return 0, r.err
 }
 
 func (t *table) close() { t.file.Close() }

@@ -110,7 +110,7 @@ func (l *layout) hasRivalTime(rows []line, o *Options) bool {
 }
 
 func couldBePast(field string) bool {
-	t, err := (&timeReader{zone: time.UTC, takesOffsets: true}).read(field)
+	t, err := (&timeReader{zone: noZone, takesOffsets: true}).read(field)
 	return errors.Is(err, errUndecided) || err == nil && t.at <= time.Now().Add(futureSlack).UnixMilli()
 }
 

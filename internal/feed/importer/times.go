@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // order is a set of the ways to read a date such as 01/02/03.
@@ -47,6 +49,8 @@ type spelling struct {
 	// order is set if the same text could be read in another.
 	order order
 	zoned bool
+	// isDate is set if it has no time of day.
+	isDate bool
 	// mayBeSpan is set if an offset follows the minutes, as does the end of 08:00-08:15.
 	mayBeSpan bool
 	// isUsual is set if it is taken without question, unless its order is ruled out.
@@ -85,7 +89,7 @@ func spellings() (dates, clocks []spelling) {
 			clocks = append(clocks, spelling{layout: clock + zone, zoned: true, mayBeSpan: !strings.Contains(clock, "05")})
 		}
 	}
-	return dates, append(clocks, spelling{})
+	return dates, append(clocks, spelling{isDate: true})
 }
 
 var (
@@ -93,6 +97,7 @@ var (
 	ordinal   = regexp.MustCompile(`(\d)(ST|ND|RD|TH)\b`)
 	unixDate  = regexp.MustCompile(`^([A-Z]{3} \d\d?) (\d\d:\S+(?: \S+)?) (\d{4})$`)
 	zoneName  = regexp.MustCompile(` \(?([A-Z]{3,5})\)?$`)
+	endOfDay  = regexp.MustCompile(`([ T])24(:00(:00(\.0+)?)?($|[^:.,\d]))`)
 	offsetEnd = regexp.MustCompile(`:\d\d(\.\d+)? ?[-+]\d\d:?\d\d$`)
 	filler    = strings.NewReplacer(", ", " ", " AT ", " ", "A. M.", "AM", "P. M.", "PM", "A.M.", "AM", "P.M.", "PM",
 		"UTC+", "+", "UTC-", "-", "GMT+", "+", "GMT-", "-")
@@ -110,9 +115,8 @@ type timeReader struct {
 	days int
 	// takesOffsets is set if what looks like an offset is one: it has a column of its own, or only the look of a time matters.
 	takesOffsets bool
-	// assumedUTC is set once a time was read whose zone nothing had named.
-	assumedUTC bool
-	mixed      mixedZones
+	// lacksZone is set once a time was read whose zone nothing had named.
+	lacksZone bool
 	// used holds the spellings met so far.
 	used []spelling
 	// Clock times in [steadyFrom, steadyTo) are far from any change of the zone's offset.
@@ -143,6 +147,11 @@ func (r *timeReader) read(field string) (instant, error) {
 		if t, err := time.Parse(s.layout, field); err == nil {
 			return r.locate(field, t, s, "")
 		}
+	}
+	if endOfDay.MatchString(field) {
+		r.days++
+		defer func() { r.days-- }()
+		return r.read(endOfDay.ReplaceAllString(field, "${1}00$2"))
 	}
 	at := strings.LastIndexByte(field, ' ')
 	if strings.Contains(field[at+1:], "/") && zoneField.MatchString(field[at+1:]) {
@@ -245,7 +254,7 @@ func parseAs(date spelling, text string) (s spelling, t time.Time, ok bool) {
 		return s, t, false
 	}
 	for _, clock := range clockSpellings {
-		s = spelling{layout: date.layout + clock.layout, order: date.order, zoned: clock.zoned, mayBeSpan: clock.mayBeSpan}
+		s = spelling{layout: date.layout + clock.layout, order: date.order, zoned: clock.zoned, isDate: clock.isDate, mayBeSpan: clock.mayBeSpan}
 		if t, err := time.Parse(s.layout, text); err == nil {
 			return s, t, true
 		}
@@ -271,7 +280,7 @@ func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instan
 	if size := len(digits); slices.Contains([]int{8, 12, 14}, size) && fraction == "" &&
 		(digits[:2] == "19" || digits[:2] == "20") {
 		if t, err := time.Parse("20060102150405"[:size], digits); err == nil {
-			return r.locate(digits, t, spelling{}, "")
+			return r.locate(digits, t, spelling{isDate: size == 8}, "")
 		}
 	}
 	// As Unix milliseconds, twelve digits would be before 2002.
@@ -309,9 +318,6 @@ func (r *timeReader) locate(field string, t time.Time, s spelling, name string) 
 			return instant{}, err
 		}
 	}
-	if _, offset := t.Zone(); offset != 0 && r.mixed.withOffset == "" {
-		r.mixed.withOffset = strings.Clone(field)
-	}
 	t = t.Add(time.Duration(r.days) * 24 * time.Hour)
 	clock := t.UnixMilli()
 	if !zoned && name == "" && r.headed.text != "" {
@@ -328,9 +334,11 @@ func (r *timeReader) locate(field string, t time.Time, s spelling, name string) 
 	switch {
 	case zoned || name == "UTC" || name == "GMT":
 		return instant{at: clock}, nil
-	case r.zone == time.UTC && name == "":
-		r.assumedUTC, r.mixed.hasBare = true, true
+	case r.zone == noZone && name == "":
+		r.lacksZone = true
 		return instant{at: clock}, nil
+	case s.isDate && name == "": // its midnight may be skipped, or shown twice
+		return instant{at: wire.Reached(t, r.zone)}, nil
 	case name == "" && r.steadyFrom <= clock && clock < r.steadyTo:
 		return instant{at: clock - r.offset}, nil
 	}

@@ -10,7 +10,7 @@ import (
 var (
 	totalLabel = regexp.MustCompile(`(?i)^_?(grand |sub)?(totals?|sum|average|mean):?$`)
 	// totalWord says that a row is about several machines, and groupWord may stand beside it.
-	totalWord = regexp.MustCompile(`(?i)^((sub)?totals?|sum|average|avg|mean|overall|all|summe|gesamt|(gesamt)?ergebnis)$`)
+	totalWord = regexp.MustCompile(`(?i)^((sub|grand)?totals?|sum|average|avg|mean|overall|all|summe|gesamt|(gesamt)?ergebnis)$`)
 	groupWord = regexp.MustCompile(`(?i)^(grand|sub|of|for|over|across|the|(cluster|site|farm|fleet|pool|host|machine|node|server|instance)s?)$`)
 	// figureWord may be a name too.
 	figureWord = regexp.MustCompile(`^(M(?i:ax(imum)?|in(imum)?|edian)|Count|Summary)$`)

@@ -55,15 +55,22 @@ func (j *job) check(ctx context.Context) error {
 		}
 		return j.chooseHold(ctx, s)
 	})
-	if err == nil {
-		// No source lives then that could be made unknown, so totals would be complete without these rows.
-		err = j.complain(func(s *source) *complaints { return &s.afterEnd }, "rows lie after the end of their machine or stream",
-			"if it still ran, bring it back with lacuna machines change --revive; if not, take these rows out of the files")
+	if err != nil {
+		return err
 	}
+	// No source lives then that could be made unknown, so totals would be complete without these rows.
+	afterEnd := j.complain(func(s *source) *complaints { return &s.afterEnd }, "rows lie after the end of their machine or stream",
+		"if it still ran, bring it back with lacuna machines change --revive; if not, take these rows out of the files")
 	voided := j.complain(func(s *source) *complaints { return &s.voided }, "rows lie in voided time",
 		"to put them in place of what was voided, add --replace; to end the void, see lacuna corrections reverse")
-	if err = cmp.Or(err, voided, j.confirmMetric(), j.confirmPace()); err != nil || j.OnConflict == KeepFirst || j.OnConflict == Skip {
+	if err := cmp.Or(afterEnd, voided); err != nil && len(j.input.open) == 0 {
 		return err
+	}
+	for _, question := range []error{j.confirmExpired(), j.confirmMetric(), j.confirmPace()} {
+		_ = j.input.open.add(question)
+	}
+	if j.OnConflict == KeepFirst || j.OnConflict == Skip {
+		return nil
 	}
 	hidden := func(s *source) *complaints { return &s.hidden }
 	err = j.complain(hidden, "the archive has silences of these rows as complete",

@@ -8,10 +8,12 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 )
 
-// Times without a zone are read as UTC only if each word of their heading is understood, and no line around them may name a zone.
+// Times without an offset get their zone from their heading or from an option, and never from a title, comment or remark.
+
+// noZone stands for a zone that was not given. Times are read by it as in UTC, but only to find what else is lacking.
+var noZone = time.FixedZone("UTC", 0)
 
 // headedZone is what the heading of the times says of their zone.
 type headedZone struct {
@@ -27,7 +29,7 @@ var (
 	camelCase = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 	bracketed = regexp.MustCompile(`[(\[].*`)
 	// timeWord says that a column holds times, or how they are written.
-	timeWord = regexp.MustCompile(`(?i)^((date)?time(stamp)?|date|stamp|ts|ds|when|at|on|of|the|and|day|clock|hour|epoch|unix|` +
+	timeWord = regexp.MustCompile(`(?i)^((date)?time(stamp)?|date|stamp|ts|ds|when|at|on|of|the|and|day|week|month|clock|hour|epoch|unix|` +
 		`start|begin|end|stop|period|interval|(sampl|measur|record|collect|creat|observ|updat|generat|receiv|insert|upload|poll|logg?)(ed?)?|` +
 		`reading|event|taken|seen|` +
 		`(uhr)?zeit(stempel|punkt)?|datum|heure|horodatage|fecha|hora|` +
@@ -36,9 +38,7 @@ var (
 	statedUTC    = regexp.MustCompile(`(?i)(^|[^\pL])(utc|gmt|z|zulu)($|[^\pL])`)
 	// mentionOfUTC has a denial, a slash before another name, or a sign and hours.
 	mentionOfUTC = regexp.MustCompile(`(?i)(no[nt]?[ _-]?)?(?:utc|gmt)(?:(/)|[ _]*(?:(\+|plus|_)|[−\p{Pd}]|minus) *(\d\d?))?`)
-	// zoneStatement begins a line that gives the zone of all times, and goes on with that zone.
-	zoneStatement = regexp.MustCompile(`(?i)^\W*(?:(?:all )?(?:times|timestamps)(?: are)?(?: in)?|time[ _]?zone|tz)\b[\s:=,;"']*(.*?)[\s.,;"']*$`)
-	noteHeading   = regexp.MustCompile(`(?i)^(notes?|comments?|remarks?|events?|info|description|bemerkung|kommentar)$`)
+	noteHeading  = regexp.MustCompile(`(?i)^(notes?|comments?|remarks?|events?|info|description|bemerkung|kommentar)$`)
 	// signedClock is a time of day with what may be an offset.
 	signedClock = regexp.MustCompile(`:\d\d(\.\d+)? ?-\d|(^|[\s(])-\d\d:?\d\d\b`)
 )
@@ -88,29 +88,13 @@ func (l *layout) noteZone(names []string) {
 	l.zone = cmp.Or(found, l.zone)
 }
 
-// noteZoneColumn looks for a column that may give the zone in words, or whose heading has more than a name and a unit.
-func (l *layout) noteZoneColumn(rows []line) {
-	filled := l.columnsWhere(rows, func(field string) bool { return field != "" })
-	words := l.columnsWhere(rows, func(field string) bool { return !isNumber(field) && !noValue[strings.ToLower(field)] })
-	for i, name := range l.header {
-		hasRemark := !slices.Contains(l.times, i) && !slices.Contains(l.ignored, i) && !isUnit(statedUTC.ReplaceAllString(bracketed.FindString(name), ""))
-		isRemark := l.isOpen(i) && !slices.Contains(filled, i) && !noteHeading.MatchString(name) && !headsZone(name) && !isUnit(name)
-		if hasRemark || isRemark || slices.Contains(words, i) && mayHeadZone.MatchString(name) {
-			l.zone = cmp.Or(l.zone, headedZone{text: name})
-		}
-	}
-}
-
-func askZone(text string) error {
-	return ask("the times have no zone, and %.60q may name one: give --timezone, with UTC or a place such as Europe/Berlin", text).
-		answer("the times are in UTC", "--timezone", "UTC").answer("they are in this computer's zone", "--timezone", "Local")
+func askZone() error {
+	return ask("the times have no zone: give --timezone or set LACUNA_TIMEZONE, with UTC or a place such as Europe/Berlin").
+		answer("the times are in UTC", "--timezone", "UTC").answer("the times are in this computer's zone", "--timezone", "Local")
 }
 
 // check tells whether a clock's time, parsed as UTC, can be read by the heading and by the zone of --timezone.
 func (z headedZone) check(clock time.Time, zone *time.Location) error {
-	if zone == time.UTC && !z.isFixed {
-		return askZone(z.text)
-	}
 	// A header outlasts a change of the clocks, so what the place has in either season will do.
 	var names []string
 	var offsets []int
@@ -132,84 +116,13 @@ func (z headedZone) check(clock time.Time, zone *time.Location) error {
 		return !slices.ContainsFunc(offsets, func(offset int) bool { return offset/3600 == hours })
 	}
 	switch {
-	case zone == time.UTC || z.text == "UTC" || !z.isFixed && zone.String() == "UTC":
-	case !z.isFixed && slices.ContainsFunc(mentionOfUTC.FindAllStringSubmatch(z.text, -1), isOtherOffset):
+	case zone == noZone || z.text == "UTC":
+	case !z.isFixed && zone.String() != "UTC" && slices.ContainsFunc(mentionOfUTC.FindAllStringSubmatch(z.text, -1), isOtherOffset):
 		return ask("the header says %.60q, so the times may not be those of %s: give --timezone UTC "+
 			"if they are in UTC, or else take the zone out of the header", z.text, zone).answer("the times are in UTC", "--timezone", "UTC")
 	case z.isFixed && int64(offsets[0])*1000 != z.offset, !z.isFixed && slices.ContainsFunc(word.FindAllString(z.text, -1), isOtherName):
 		return fmt.Errorf("the header names the zone of the times as %.60q, which is not that of %s then: "+
 			"correct --timezone or the header; an offset in the header needs no --timezone", z.text, zone)
-	}
-	return nil
-}
-
-// remarks follows the lines of a file that are neither rows nor headers.
-type remarks struct {
-	// unread is a line above or under the rows that may name a zone, which matters unless another statesUTC.
-	// lasting is one that matters even then: it names another zone, or the zone may change there.
-	unread, lasting string
-	statesUTC       bool
-	// sinceRow is a line since the last row that may name one.
-	sinceRow string
-	lastCell string
-}
-
-func (r *remarks) note(text string) {
-	text = strings.TrimSpace(text)
-	switch m := zoneStatement.FindStringSubmatch(text); {
-	case m != nil && slices.Contains([]string{"UTC", "GMT", "ETC/UTC"}, strings.ToUpper(m[1])):
-		r.statesUTC = true
-	case m != nil:
-		r.lasting = cmp.Or(r.lasting, text)
-	case mayNameZone(text):
-		r.unread, r.sinceRow = cmp.Or(r.unread, text), text
-	}
-}
-
-// noteCell takes a text in an unused column. Only one word that is no remark, such as a name or a unit, says nothing of the times.
-func (r *remarks) noteCell(text string, isRemark bool) {
-	if r.unread != "" && !r.statesUTC || !strings.ContainsFunc(text, unicode.IsLetter) {
-		return
-	}
-	isSpaceless := func(c rune) bool { return unicode.In(c, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai) }
-	isPhrase := strings.Contains(text, " ") || strings.ContainsFunc(text, isSpaceless)
-	if (isRemark || isPhrase) && text != r.lastCell && !noValue[strings.ToLower(text)] && !isUnit(text) && !couldBeTime(text) {
-		sinceRow := r.sinceRow
-		r.note(strings.Clone(text))
-		r.sinceRow = sinceRow // it does not part the rows
-	}
-	r.lastCell = text
-}
-
-func isNoLetter(c rune) bool { return !unicode.IsLetter(c) }
-
-// noteRow takes a row, which may have others before it.
-func (r *remarks) noteRow(isFirst bool) {
-	if !isFirst && r.lasting == "" {
-		r.lasting = r.sinceRow
-	}
-	r.sinceRow = ""
-}
-
-// mixedZones follows the times of one table.
-type mixedZones struct {
-	// withOffset is the first that is not in UTC, and hasBare tells that nothing has named the zone of some other.
-	withOffset string
-	hasBare    bool
-}
-
-// example returns a time with an offset, if the table has both kinds.
-func (m mixedZones) example() string {
-	if !m.hasBare {
-		return ""
-	}
-	return m.withOffset
-}
-
-// allowUTC tells whether times without a zone may be read as UTC. It is given any time beside them that is not in UTC.
-func (r *remarks) allowUTC(notInUTC string) error {
-	if unread := cmp.Or(r.unread, notInUTC); r.lasting != "" || unread != "" && !r.statesUTC {
-		return askZone(cmp.Or(r.lasting, unread))
 	}
 	return nil
 }

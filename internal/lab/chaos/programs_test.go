@@ -149,7 +149,8 @@ func (f *federation) importPiece(number int) {
 	file := filepath.Join(f.newFolder(), "history.csv")
 	f.must(os.WriteFile(file, []byte(strings.Join(rows, "\n")+"\n"), 0o600))
 	f.record(func() {
-		f.operate("import", file, "--metric", jobs, "--site", m.site, "--machine", m.name, "--period=10s", "--min=0", "--max=64")
+		f.operate("import", file, "--metric", jobs, "--site", m.site, "--machine", m.name, "--period=10s", "--min=0", "--max=64",
+			"--through", fmt.Sprint(span.To))
 		f.apply(client.Declaration{Machines: []client.Machine{{Name: m.name, End: &m.life.To}}})
 	})
 	m.known = true

@@ -133,7 +133,7 @@ func (f *federation) replace(m *machine) {
 	file := filepath.Join(f.newFolder(), "other.csv")
 	f.must(os.WriteFile(file, []byte(strings.Join(rows, "\n")+"\n"), 0o600))
 	f.record(func() {
-		v.id = undoesImport.FindStringSubmatch(f.operate("import", file, "--replace",
+		v.id = undoesImport.FindStringSubmatch(f.operate("import", file, "--replace", "--through", fmt.Sprint(v.To),
 			"--metric", jobs, "--site", m.site, "--machine", m.name, "--period=10s", "--min=0", "--max=64"))[1]
 	})
 	s.addVoid(v)

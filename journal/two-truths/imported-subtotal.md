@@ -1,0 +1,17 @@
+# A subtotal in an imported file
+
+**The two truths.** A file lists `wn1`, `wn2`, `north` and `wn3`, with 8, 8, 16 and 8 cores in every row. In one site, `north` is the subtotal of the first two, and the total is 24.
+In another it is a machine with twice the cores, and the total is 40. The second is plain use: sizes of machines are often multiples of each other.
+
+**The bytes** are the same file and the same command. The archive has never heard of either site's machines.
+
+The same holds for a total whose members the figures cannot show: a total of one machine (or its twin), a total of machines that the file lacks or stamps with other times
+(or a larger machine), and a sum of machines that are scattered over the file (among a few dozen machines, some subset fits nearly any figures).
+
+**What we tried.** Lists of names were beaten by each new language. Letting figures overrule names turned stops into wrong answers, and was undone.
+Figures now only stop an import: at the sum of all others, even if it is constant, at their mean, and at a sum of machines in a row that takes three different values, or five if it does not stand next to them.
+To stop at constant sums of some machines would stop nearly every file of cores or memory.
+
+**What ends it.** Taking such rows out, or choosing rows with `--where`. A closed list of a site's machines would, and is not built.
+
+`TestOpenAConstantSubtotalPassesForAMachine` shows it.
