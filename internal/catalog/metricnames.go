@@ -3,6 +3,9 @@ package catalog
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -17,6 +20,17 @@ func (ms Matchers) Pass(value string) bool {
 // MatchLabels tells whether a series with some labels passes every matcher.
 func (ms Matchers) MatchLabels(all []Label) bool {
 	return !slices.ContainsFunc(ms, func(m *Matcher) bool { return !m.Matches(fixedIn(all, m.Name)) })
+}
+
+// Prefix returns how all values begin that pass every matcher, as far as their patterns show at a glance.
+func (ms Matchers) Prefix() (prefix string) {
+	const longestPattern = 256 // that is worth compiling for this
+	for _, m := range ms {
+		if m.Type == labels.MatchRegexp && len(m.Value) <= longestPattern {
+			prefix = max(prefix, scrape.Prefix(m.Value))
+		}
+	}
+	return prefix
 }
 
 // listed returns in order all the values that pass every matcher, if one of them is a list.

@@ -33,7 +33,7 @@ func (t *Target) Limits(metric string) (scrape.Limits, bool) {
 
 // answersFor tells whether questions count its series of a metric that its profile allows.
 func (t *Target) answersFor(metric string) bool {
-	return !t.Aside && !slices.Contains(t.LeftOut, metric)
+	return !t.Aside && metric != scrape.FailedMetric && !slices.Contains(t.LeftOut, metric)
 }
 
 // Breach returns the broken limits of a metric.

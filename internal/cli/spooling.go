@@ -24,8 +24,8 @@ type Spooling struct {
 	Connection
 	Site      string            `required:"" help:"The site to which the machines belong."`
 	Label     map[string]string `placeholder:"NAME=VALUE" help:"A label for each machine that is declared. May be repeated."`
-	Scrape    []string          `sep:"none" placeholder:"NAME=URL[,whole_replies]" help:"A Prometheus exporter to scrape, such as node=http://127.0.0.1:9100/metrics. NAME is its job. With whole_replies, a reply counts even if it does not show where it ends. May be repeated."`
-	Series    []string          `sep:"none" placeholder:"SELECTOR[,min=X][,max=X][,total_max=X][,max_series=N]" help:"Series to store with their labels, such as {__name__=~\"node_.*\"}, and the limits of each metric: on a sample, on their sum in a scrape, and on their number. May be repeated."`
+	Scrape    []string          `sep:"none" placeholder:"NAME=URL[,whole_replies][,ignore_stamps]" help:"A Prometheus exporter to scrape, such as node=http://127.0.0.1:9100/metrics. NAME is its job. With whole_replies, a reply counts even if it does not show where it ends. With ignore_stamps, a sample counts even if its own time is not the present. May be repeated."`
+	Series    []string          `sep:"none" placeholder:"SELECTOR[,min=X][,max=X][,total_max=X][,max_series=N][,health=SERIES][,error=SERIES]" help:"Series to store with their labels, such as {__name__=~\"node_.*\"}, and the limits of each metric: on a sample, on their sum in a scrape, and on their number. The metrics are a hole while the exporter's health series is 0, or its error series is not. May be repeated."`
 	Preset    []string          `sep:"none" placeholder:"NAME[{MATCHERS}]" help:"The --series that suit an exporter: node_exporter or slurm. May be repeated."`
 	Spool     string            `type:"path" placeholder:"DIR" help:"Folder for unsent readings (default: under $STATE_DIRECTORY, or else ~/.local/state/lacuna)."`
 	SpoolSize string            `default:"1GiB" help:"The most to keep unsent. Beyond it, an agent's oldest readings become a gap, and a relay refuses samples."`

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -31,6 +32,8 @@ type checkedList struct {
 	bytes   uint64 // their hash
 	day     int64
 	limited []limitedFamily
+	// hasFailures says that it has samples of [scrape.FailedMetric].
+	hasFailures bool
 }
 
 type limitedFamily struct {
@@ -100,6 +103,9 @@ func (r *resolver) takesScrapes(i int, source catalog.Source, f *model.Fact) boo
 				return false
 			}
 		}
+		if list.hasFailures && source.Target.Breach(scrape.FailedMetric) == 0 {
+			r.noteBreach(source, scrape.FailedMetric, scrape.FailedBreach)
+		}
 		for _, family := range list.limited {
 			if breach := family.limits.BrokenBy(s.Values[family.From:family.To]); breach != 0 {
 				r.noteBreach(source, family.Metric, breach)
@@ -117,6 +123,13 @@ func (r *resolver) takesList(i int, source catalog.Source, list scrape.List, out
 	profile := source.Target.Profile.Compiled()
 	for _, family := range scrape.Families(series) {
 		limits, allowed := profile.Limits(family.Metric)
+		if family.Metric == scrape.FailedMetric {
+			if !r.takesFailures(i, series[family.From:family.To]) {
+				return false
+			}
+			out.hasFailures = true
+			continue
+		}
 		if !allowed {
 			return r.doubt(i, wire.CodeUnknownSource, "the target's profile in term %d does not allow the metric %q: "+
 				"leave it out, or begin a term with a profile that does", source.Machine.Term(), family.Metric)
@@ -136,6 +149,15 @@ func (r *resolver) takesList(i int, source catalog.Source, list scrape.List, out
 	}
 	r.inspector.checked.Add(source.ID, *out)
 	return true
+}
+
+// takesFailures tells whether a scrape may have some series of [scrape.FailedMetric], and otherwise refuses its run.
+func (r *resolver) takesFailures(i int, series []scrape.Series) bool {
+	if err := r.snapshot.Require(placement.DatedFeatures, "a scrape with "+scrape.FailedMetric); err != nil {
+		return r.doubt(i, wire.CodeUnavailable, "%v", err)
+	}
+	err := scrape.CheckFailures(series)
+	return err == nil || r.refuse(i, wire.CodeInvalid, "%v", err)
 }
 
 func (b *resolvedWrite) noteBreach(source catalog.Source, metric string, breach scrape.Breach) {

@@ -215,7 +215,7 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	job := sched.Job{Client: r.Asker, Cost: body.Cost, Background: r.Background, Tasks: len(r.Shards)}
 	job.Run = func(i int) (err error) {
 		if shard := shards[r.Shards[i]]; shard != nil && pieces[1+i] == nil {
-			pieces[1+i], err = readPage(e.Inventory.Current(), shard, body.Sources[i], body.Span, wants, &series, digested)
+			pieces[1+i], err = readPage(ctx, e.Inventory.Current(), shard, body.Sources[i], body.Span, wants, &series, digested)
 		}
 		return err
 	}
@@ -226,7 +226,7 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 }
 
 func readPage(
-	snapshot *inventory.Snapshot, shard view.Shard, sources []pageSource, span model.Span, wants wish, series *seriesPage,
+	ctx context.Context, snapshot *inventory.Snapshot, shard view.Shard, sources []pageSource, span model.Span, wants wish, series *seriesPage,
 	digested digestFrom,
 ) (b []byte, err error) {
 	slices.SortFunc(sources, func(a, b pageSource) int { return cmp.Compare(a.ID, b.ID) })
@@ -270,6 +270,11 @@ func readPage(
 		}
 		if p.describe(reader, i, span); wants == wantsAnchors {
 			p.addSeamAnchor(reader.Timeline(i), s.Start)
+		}
+		if wants == wantsSeries {
+			if err := series.listFailed(ctx, &p, snapshot, outlines[i], reader, i); err != nil {
+				return nil, err
+			}
 		}
 		b = p.append(b, s.ID)
 	}

@@ -19,7 +19,7 @@ func TestAPageHasNoReadingFromBeforeThePlannedStart(t *testing.T) {
 		return model.Fact{Source: 1, Period: 1000, Epoch: epoch, Seq: 1, Time: epoch, Step: 1000, Values: []float64{1, 2}}
 	}
 	shard.Apply([]model.Fact{run(10_000), run(60_000)})
-	page, err := readPage(nil, shard, []pageSource{{ID: 1, Start: 60_000, End: model.Forever}}, model.Span{To: 100_000}, 0, nil, 0)
+	page, err := readPage(t.Context(), nil, shard, []pageSource{{ID: 1, Start: 60_000, End: model.Forever}}, model.Span{To: 100_000}, 0, nil, 0)
 	entries := map[model.SourceID]*pageEntry{}
 	if err == nil {
 		err = decodePage(entries, page)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -138,6 +139,19 @@ func (s *seriesPage) read(p *pageEntry, id model.SourceID, reader *view.Reader, 
 		}
 	}
 	return nil
+}
+
+// listFailed adds to an entry's holes the time in which a reader's source i has failed for the metric.
+func (s *seriesPage) listFailed(
+	ctx context.Context, p *pageEntry, snapshot *inventory.Snapshot, of view.Outline, reader *view.Reader, i int,
+) (err error) {
+	id := cmp.Or(of.StoredAs, of.ID)
+	if m := snapshot.MachineByID(id.Machine()); m != nil {
+		if source, declared := m.Source(id.Metric()); declared {
+			p.holes, err = reader.ListFailed(ctx, p.holes, i, &source, s.Metric, s.held)
+		}
+	}
+	return err
 }
 
 // scrapesOf returns the first scrapes of some samples, until their weight has used up the room.

@@ -111,3 +111,13 @@ func matches(text, metric string) bool {
 	p, _ := compile(text)
 	return p.MatchString(metric)
 }
+
+// Prefix returns how all names begin that a pattern matches.
+func Prefix(text string) string {
+	compiled, err := regexp.Compile(text)
+	if err != nil {
+		return ""
+	}
+	prefix, _ := compiled.LiteralPrefix()
+	return prefix
+}

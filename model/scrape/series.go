@@ -53,6 +53,9 @@ func (s Series) Metric() string {
 	return metric
 }
 
+// Renamed returns the series of another valid metric with the same labels.
+func (s Series) Renamed(metric string) Series { return Series(metric) + s[len(s.Metric()):] }
+
 // Labels yields each name and value, in the order of names.
 func (s Series) Labels() iter.Seq2[string, string] {
 	return func(yield func(name, value string) bool) {

@@ -19,6 +19,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // Agent takes the readings of one machine.
@@ -41,8 +42,8 @@ type Agent struct {
 
 	// states holds what the agent remembers of each collector.
 	states []state
-	// down tells which exporters failed last time.
-	down []bool
+	// troubles has that of each exporter.
+	troubles []trouble
 	// waiting is set while the clock is behind the last reading.
 	waiting bool
 	// hold is the shortest that the archive has for its sources, or zero.
@@ -110,17 +111,20 @@ func (a *Agent) Announce(t int64) {
 // Tick takes the readings scheduled for time t, and makes them durable.
 func (a *Agent) Tick(ctx context.Context, t int64) {
 	now := a.Host.Now()
-	awaitScrapes := a.beginScrapes(ctx)
+	awaitScrapes := a.beginScrapes(ctx, now.Wall)
 	values := a.collect(ctx)
-	scrapes, scrapedAt := awaitScrapes(), a.scrapeTime(t, now.Wall)
+	results, scrapedAt := awaitScrapes(), a.scrapeTime(t, now.Wall)
 	if ctx.Err() != nil {
 		return
 	}
 	if a.Host.Now().Up-now.Up > int64(a.Period) { // frozen or suspended meanwhile: they may be of a later time
 		a.Log.Warn("a tick took longer than the period: its readings will show as a gap")
 		values = slices.Repeat([]float64{math.NaN()}, len(values))
-		clear(scrapes)
+		for _, result := range results {
+			clear(result.Scrapes)
+		}
 	}
+	var scrapes []*scrape.Scrape
 	take := func(tx *spool.Tx, i int, source *spool.Source) error {
 		switch {
 		case i < len(values):
@@ -134,6 +138,7 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 	var failed error
 	err := a.store(func(tx *spool.Tx) {
 		a.learnHold(tx, t) // if it has shortened since the last tick, readings were due meanwhile
+		scrapes = a.judgeScrapes(tx, results, scrapedAt)
 		for i, collector := range a.streams() {
 			source, err := a.source(tx, collector)
 			if err == nil && a.unstored != 0 {

@@ -16,8 +16,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -25,8 +28,8 @@ import (
 const (
 	// maxBody limits what an exporter sends, once that is unpacked.
 	maxBody = 128 << 20
-	// wholeOption, at the end of an address, sets [Address.Whole].
-	wholeOption = ",whole_replies"
+	// These options, at the end of an address, set [Address.Whole] and [Address.IgnoresStamps].
+	wholeOption, stampsOption = ",whole_replies", ",ignore_stamps"
 	// accepted has the formats in the order in which Prometheus 3 prefers them, since some names depend on the format.
 	accepted = "application/openmetrics-text;version=1.0.0;escaping=allow-utf-8;q=0.6,application/openmetrics-text;version=0.0.1;q=0.5," +
 		"text/plain;version=1.0.0;escaping=allow-utf-8;q=0.4,text/plain;version=0.0.4;q=0.3,*/*;q=0.2"
@@ -41,12 +44,18 @@ type Address struct {
 	Job, Instance string
 	// Whole is the operator's word that a reply which does not show its end is whole.
 	Whole bool
+	// IgnoresStamps is the operator's word that each sample is of the present, whatever time it has of its own.
+	IgnoresStamps bool
 }
 
-// ParseAddress reads NAME=URL[,whole_replies]. In the instance, a loopback host has the name of this machine.
+// ParseAddress reads NAME=URL[,whole_replies][,ignore_stamps]. In the instance, a loopback host has the name of this machine.
 func ParseAddress(spec, machine string) (Address, error) {
 	job, text, _ := strings.Cut(spec, "=")
+	text, ignoresStamps := strings.CutSuffix(text, stampsOption)
 	text, whole := strings.CutSuffix(text, wholeOption)
+	if !ignoresStamps {
+		text, ignoresStamps = strings.CutSuffix(text, stampsOption)
+	}
 	u, err := url.Parse(text)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" { // the text may have a password
 		return Address{}, errors.New("--scrape: give NAME=URL, such as node=http://127.0.0.1:9100/metrics")
@@ -56,7 +65,7 @@ func ParseAddress(spec, machine string) (Address, error) {
 		host = machine
 	}
 	u.Path = cmp.Or(u.Path, "/metrics")
-	a := Address{u, job, net.JoinHostPort(host, cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])), whole}
+	a := Address{u, job, net.JoinHostPort(host, cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])), whole, ignoresStamps}
 	if err := errors.Join(wire.CheckName("its name", job), wire.CheckName("its host", host)); err != nil {
 		return a, fmt.Errorf("--scrape %v: %w", a, err)
 	}
@@ -96,10 +105,11 @@ type Exporter struct {
 	LeftOut func(metric string)
 
 	set     selection.Set
+	checks  health.Checks
 	adviser *selection.Adviser
 	builder scrape.Builder
-	// known has each series by its text, which is empty if it is not selected. advised is the list last shown to the adviser.
-	known   map[string]scrape.Series
+	// known has each series by its text. advised is the list last shown to the adviser.
+	known   map[string]knownSeries
 	advised scrape.List
 }
 
@@ -114,6 +124,7 @@ func All(specs []string, host string, machineOf func(instance string) string, se
 		}
 		e := &Exporter{Address: address, Machine: machineOf(address.Instance), Client: direct}
 		e.set, e.adviser, e.advised = set.For(address.Labels()), adviser, "none"
+		e.checks = e.set.Checks()
 		name := selection.TargetName(e.Job, func(name string) bool { return names[[2]string{e.Machine, name}] })
 		e.addTargets(name)
 		switch {
@@ -158,27 +169,58 @@ func (e *Exporter) addTargets(name string) {
 	}
 }
 
-// Scrape returns a scrape for each of the targets. If it fails, that of the exporter's own series is nil.
-func (e *Exporter) Scrape(ctx context.Context) ([]*scrape.Scrape, error) {
+// Result is what one request to an exporter has given.
+type Result struct {
+	// Scrapes has one for each of the targets. If the request has failed, that of the exporter's own series is nil.
+	Scrapes []*scrape.Scrape
+	// Stale is a series whose value is unknown, since its own time is not the present, or else empty.
+	Stale scrape.Series
+
+	own    *scrape.Scrape
+	count  int
+	health []scrape.Sample
+}
+
+// Scrape asks the exporter at some time by the caller's clock. A sample with a time of its own counts if that is no further
+// away than a sample stands, at the interval between scrapes.
+func (e *Exporter) Scrape(ctx context.Context, now, interval int64) (Result, error) {
 	began := time.Now()
-	var own *scrape.Scrape
+	var result Result
 	reported := map[string]float64{}
 	body, format, err := e.fetch(ctx)
 	if err == nil {
-		own, reported[selection.Scraped], err = e.parse(body, format)
+		result, err = e.parse(body, format, model.Span{From: now - cadence.Hold(interval), To: now + cadence.Hold(interval) + 1})
 	}
 	if err == nil {
-		reported[selection.Up] = 1
+		reported[selection.Up], reported[selection.Scraped] = 1, float64(result.count)
 	}
 	reported[selection.Duration] = float64(time.Since(began).Microseconds()) / 1e6
-	scrapes := make([]*scrape.Scrape, len(e.Targets))
+	result.Scrapes = make([]*scrape.Scrape, len(e.Targets))
 	for i, target := range e.Targets {
-		scrapes[i] = own
+		result.Scrapes[i] = result.own
 		if target.report != "" {
-			scrapes[i] = new(selection.Report(target.report, reported[target.report]))
+			result.Scrapes[i] = new(selection.Report(target.report, reported[target.report]))
 		}
 	}
-	return scrapes, err
+	return result, err
+}
+
+// Judge has the scrape of a result of time t say what it does not know by the exporter's own word, and returns the causes.
+func (e *Exporter) Judge(tx *spool.Tx, result Result, t int64) (causes []string, err error) {
+	if result.own == nil || e.Targets[0].report != "" {
+		return nil, nil
+	}
+	verdict := tx.Judge(e.Machine, e.checks, health.Report{Time: t, Target: e.Labels(), Samples: result.health, Metrics: func(yield func(string) bool) {
+		series, _ := result.own.List.Series() // it has just been packed
+		for i := 0; i < len(series) && yield(series[i].Metric()); {
+			i++
+		}
+	}})
+	*result.own, err = e.set.Amend(*result.own, verdict, &e.Targets[0].Target.Target)
+	if err != nil {
+		result.Scrapes[0] = nil
+	}
+	return verdict.Causes, err
 }
 
 func (e *Exporter) fetch(ctx context.Context) (body []byte, format string, _ error) {

@@ -27,7 +27,10 @@ func TestWhatAScrapeHas(t *testing.T) {
 		{`{job="node"}`, "", "# TYPE s summary\ns{quantile=\"0\"} 2\n# TYPE g gauge\ng{le=\"1\"} 3", `[{g{le="1"} 3} {s{quantile="0.0"} 2}]`},
 		{`{job="node"}`, "", "a{job=\"x\",exported_job=\"y\"} 1\nup 0\n", `[{a{exported_exported_job="x",exported_job="y"} 1} {exported_up{} 0}]`},
 		{`{job="node"}`, "", "a 1\na 1\nb 1\nb{c=\"\"} 2\n", `[{a{} 1} {b{} NaN}]`},
-		{`a{mode!="idle"}`, "", "a{mode=\"idle\"} 1\na{mode=\"user\"} 2 1000\nb 3\n", `[{a{mode="user"} 2}]`},
+		{`a{mode!="idle"}`, "", "a{mode=\"idle\"} 1\na{mode=\"user\"} 2 90000\nb 3\n", `[{a{mode="user"} 2}]`},
+		{`{job="node"}`, "", "old 1 84999\nlast 1 85000\nearly 1 115001\n", `[{early{} NaN} {last{} 1} {old{} NaN}]`},
+		{"a", openMetrics, "a 1 90\na 2 99\n# EOF\n", `[{a{} 2}]`},
+		{`{job="node"}`, "", "__failed__ 1\n", `[{exported___failed__{} 1}]`},
 		{"a", "", "a 1\nb{c=\"" + strings.Repeat("x", 20_000) + "\"} 1\n", `[{a{} 1}]`},
 		{"b", "", "b 1\nb{c=\"" + strings.Repeat("x", 20_000) + "\"} 1\n", "shorten its labels"},
 		{"a", openMetrics, "a 1\n# EOF\n", `[{a{} 1}]`},
@@ -45,7 +48,8 @@ func TestWhatAScrapeHas(t *testing.T) {
 			t.Fatal(err)
 		}
 		for range 2 {
-			scrapes, err := exporters[0].Scrape(t.Context())
+			result, err := exporters[0].Scrape(t.Context(), 100_000, 10_000)
+			scrapes := result.Scrapes
 			got := fmt.Sprint(err)
 			if scrapes[0] != nil {
 				samples, _ := scrapes[0].Samples()
@@ -83,7 +87,8 @@ func TestAReplyThatMayBeCutShortIsNoScrape(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			scrapes, err := exporters[0].Scrape(t.Context())
+			result, err := exporters[0].Scrape(t.Context(), 100_000, 10_000)
+			scrapes := result.Scrapes
 			lacksMend := err != nil && counts == onWord && !strings.HasSuffix(err.Error(), "--scrape "+address+wholeOption)
 			if (scrapes[0] != nil) != (counts >= needs) || lacksMend {
 				t.Errorf("%q from %s: got %v, %v", rest, spec, scrapes[0], err)

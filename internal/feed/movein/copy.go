@@ -11,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -34,6 +35,8 @@ type task struct {
 	margin int64
 	// carried has, under --kept-all, the series that had not ended before the next window.
 	carried map[address]batch
+	// records has what is known so far of each exporter's collectors.
+	records map[address]*health.Record
 	// widened is the beginning of the last window that was, to take in a gap.
 	widened int64
 	// refusal is the first that has let the copy go on.
@@ -198,7 +201,7 @@ func (w *window) viewsOf(ctx context.Context, e *exporter) ([]*view, error) {
 			w.carry[e.address] = w.carried[e.address]
 		}
 	}
-	return views, nil
+	return views, w.judgeHealth(ctx, e, views)
 }
 
 func (w *window) placeTargets(ctx context.Context) error {

@@ -257,6 +257,22 @@ var stories = map[string]func(*story){
 		s.copy()
 		s.shows("jobs", "", "123?4")
 	},
+	"failed-collector": func(s *story) {
+		s.Relay.Series = must(selection.ParseAll([]string{"node_load1", "node_bonding_active", "other"}))
+		for text, picture := range map[string]string{
+			"up{": "1111111111", "other{": "1111111111", "node_load1{": "88x    888", selection.Count + "{": "4433333444",
+			`node_scrape_collector_success{collector="loadavg",`: "1100000111", `node_scrape_collector_success{collector="bonding",`: "0000000000",
+		} {
+			s.series(text+node+"}", picture)
+		}
+		s.From = at(5) // while it fails
+		s.copy()
+		s.From = 0
+		s.copy()
+		s.shows("node_load1", "", "88?????888")
+		s.shows("node_bonding_active", "", "0000000000")
+		s.shows("other", "", "1111111111")
+	},
 	"recording-rule": func(s *story) {
 		s.Relay.Series = must(selection.ParseAll([]string{`{__name__=~"jobs.*"}`}))
 		s.scraped(node, "111111")

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
 	"github.com/lacuna-archive/lacuna/internal/feed/relay"
@@ -43,6 +44,8 @@ type event struct {
 	scrape        scrape.Scrape
 	// isUnfit says that one of its series lacks a label of the target.
 	isUnfit bool
+	// health is what a whole scrape does not know, by its exporter's own word.
+	health health.Verdict
 }
 
 // batch is a window of an exporter's series, by their labels.
@@ -361,6 +364,7 @@ func (j *job) scrapes(v *view, t *client.Target) []event {
 			e.scrape.List, packed = list, i
 		}
 	}
+	j.addFailures(events, t)
 	return append(events, v.lost()...)
 }
 

@@ -120,8 +120,8 @@ func (j *job) addends(of *stream, views []*view) (all []addend) {
 		own := make([]addend, len(v.events))
 		for i, e := range v.events {
 			own[i] = addend{event: e, identity: v.Identity}
-			if selection.IsReport(rule.Name) {
-				own[i].verdict = doubtful // until it has come
+			if selection.IsReport(rule.Name) || e.health.Covers(rule.Name) { // a report is so until it has come
+				own[i].verdict = doubtful
 			}
 		}
 		series := []*origin.Series{v.reports[rule.Name]}

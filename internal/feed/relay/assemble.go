@@ -256,7 +256,7 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	}
 	placed, lack := a.place(a.of, v, a.time), a.lackOf(v, samples)
 	switch {
-	case lack == nil && placed && a.followsLooseSeries(v):
+	case lack == nil && placed && (a.followsLooseSeries(v) || a.awaitsEarlierHealth(v, samples)):
 		a.isEarly = true
 		return false
 	case lack == nil && placed && a.storeScrape(v, samples):

@@ -70,8 +70,8 @@ type arrival struct {
 	samples  []prompb.Sample
 	// unusable tells that it also gave something other than a number with a usable time.
 	unusable bool
-	// counted tells that the scrapes of a target are whole, by their sender's count.
-	counted bool
+	// counted is the verdict on the scrapes of a target, if they are whole by their sender's count.
+	counted verdict
 }
 
 type seriesKey struct {
@@ -138,8 +138,8 @@ func (f *feed) enter() (fresh []entry, all []news) {
 			if n.state != ended && !a.isTarget {
 				fresh = append(fresh, entry{s.number, n.time, f.now, given.Value})
 			}
-			if a.counted {
-				fresh = append(fresh, entry{s.number, n.time, f.now, float64(whole)})
+			if a.counted != uncounted {
+				fresh = append(fresh, entry{s.number, n.time, f.now, float64(a.counted)})
 			}
 		}
 		if a.unusable && f.rule.Sum {

@@ -29,6 +29,8 @@ const (
 	// enough is an earlier release's, which may have counted some samples twice.
 	enough
 	whole
+	// flawed is whole, where the exporter says that a collector of the sum's parts has failed.
+	flawed
 )
 
 // labelsOf returns those of a series as its sender has given them.
@@ -81,9 +83,14 @@ func (a *assembly) tellSums(v *view, samples []gathered) {
 	}
 	a.told = append(slices.Clip(a.told), v)
 	up, seen := a.upOf(a.of, v), map[key]bool{}
-	up.samples, up.counted = []prompb.Sample{{Timestamp: a.time, Value: 1}}, true
+	up.samples = []prompb.Sample{{Timestamp: a.time, Value: 1}}
+	unknown := a.verdictOn(v, samples)
 	tell := func(k key) {
 		if !seen[k] && k.rule.Sum && a.mayFeed(k.rule, up.labels) {
+			up.counted = whole
+			if unknown.Covers(k.rule.Name) {
+				up.counted = flawed
+			}
 			d := a.deliveryFor(k)
 			d.arrivals = append(d.arrivals, up)
 		}

@@ -86,6 +86,8 @@ type member struct {
 	scraped, resumed bool
 	// isLookalike says that it stands for a series which is named like a report.
 	isLookalike bool
+	// tellsHealth says that it is among the series by which its exporter tells of failed collectors.
+	tellsHealth bool
 }
 
 // gathering is what has come of an instance for one time, and is not done with.
@@ -250,8 +252,8 @@ func (r *Relay) selectorsOf(of instanceKey) selection.Set {
 func (r *Relay) member(of *instance, series scrape.Series) *member {
 	m := of.members[series]
 	if m == nil {
-		m = &member{series: series, sums: r.sumsWith(of, series)}
-		if !strings.HasPrefix(string(series), shortenedPrefix) {
+		m = &member{series: series, sums: r.sumsWith(of, series), tellsHealth: r.checks.Reads(series.Metric())}
+		if !strings.HasPrefix(string(series), shortenedPrefix) && series.Metric() != scrape.FailedMetric {
 			m.names = r.selectorsOf(of.instanceKey).Names(series, of.labels())
 		}
 		if of.members[series] = m; !of.isWanted && len(m.names)+len(m.sums) > 0 {

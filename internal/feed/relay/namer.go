@@ -94,6 +94,11 @@ func (n Namer) Stored(t *Target, series []prompb.Label) (stored []scrape.Series,
 	return stored, nil
 }
 
+// Stripped returns a series of a target, without the labels of that.
+func (n Namer) Stripped(t *Target, series []prompb.Label) (scrape.Series, error) {
+	return n.r.strip(t.of, t.view, labelSet(series).get(nameLabel), ownLabels(series))
+}
+
 // Machine returns the machine whose plain streams a series feeds.
 func (n Namer) Machine(series []prompb.Label) string { return n.r.machineIn(series) }
 

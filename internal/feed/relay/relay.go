@@ -35,6 +35,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/exporter"
+	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
@@ -91,6 +92,7 @@ type Relay struct {
 	http.Handler
 	rulesByName map[string][]*Rule
 	sums        []*Rule
+	checks      health.Checks
 	turns       chan struct{}
 	outcomes    *prometheus.CounterVec
 	targets     targets
@@ -164,6 +166,7 @@ func New(cfg Config) *Relay {
 	cfg.Adviser = cmp.Or(cfg.Adviser, selection.NewAdviser(cfg.Series))
 	cfg.Unnamed = cmp.Or(cfg.Unnamed, "unnamed")
 	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
+	r.checks = cfg.Series.Checks()
 	r.books, r.origins = map[key]*book{}, map[originKey]*origin{}
 	r.instances, r.outlets, r.scraped = map[instanceKey]*instance{}, map[string][]*outlet{}, map[[2]string]bool{}
 	if cfg.Spool != nil {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -51,7 +52,8 @@ func (s *addition) sample() sample {
 	for _, p := range s.parts {
 		sum.value += p.value
 	}
-	if sum.isStale() { // no part is a marker, whatever bits their NaN has
+	// No part is a marker, whatever bits their NaN has.
+	if sum.isStale() || slices.Contains(slices.Collect(maps.Values(s.verdicts)), flawed) {
 		sum.value = math.NaN()
 	}
 	return sum

@@ -135,14 +135,17 @@ func leftOutOf(job string) string {
 
 func (t *Trial) addExporter(ctx context.Context, e *exporter.Exporter) {
 	e.LeftOut = func(metric string) { t.list(leftOutOf(e.Job), metric) }
-	scrapes, err := e.Scrape(ctx)
+	result, err := e.Scrape(ctx, t.Now().UnixMilli(), int64(t.Interval))
 	if err != nil {
 		t.list(refusals, fmt.Sprintf("the scrape of %v, which failed: %v", e.Address, err))
 	}
+	if result.Stale != "" {
+		t.list(refusals, fmt.Sprintf("the value of %v from %v, whose own time is not the present", result.Stale, e.Address))
+	}
 	for i, target := range e.Targets {
 		t.setRow(name{e.Machine, target.Name}, holeRow)
-		if scrapes[i] != nil {
-			t.addList(name{e.Machine, target.Name}, e.Job, scrapes[i].List)
+		if result.Scrapes[i] != nil {
+			t.addList(name{e.Machine, target.Name}, e.Job, result.Scrapes[i].List)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package selection
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -60,16 +59,6 @@ func (s *Selector) mayShareMetric(other *Selector) bool {
 		return s.mayGive(b.Metric) && !IsReport(b.Metric)
 	}
 	return strings.HasPrefix(s.prefix, other.prefix) || strings.HasPrefix(other.prefix, s.prefix)
-}
-
-// prefixOf returns how all names begin that a pattern matches.
-func prefixOf(pattern string) string {
-	compiled, err := regexp.Compile(pattern)
-	if err != nil {
-		return ""
-	}
-	prefix, _ := compiled.LiteralPrefix()
-	return prefix
 }
 
 // includes tells whether, in the metrics that they share, a selector takes every series of a target that another takes.

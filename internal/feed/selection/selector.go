@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -34,29 +35,55 @@ type Selector struct {
 	names, others []*labels.Matcher
 	// prefix is how the names begin that its pattern matches.
 	prefix string
+	// checks read the health series that it names.
+	checks health.Checks
 }
 
-// Split cuts a flag into its selector, which may have commas of its own, and its options.
+// Split cuts a flag into its selector and its options, at the commas that are outside all brackets and quotes.
 func Split(spec string) (selector string, options []string) {
-	end := strings.LastIndexAny(spec, "})") + 1
-	parts := strings.Split(spec[end:], ",")
-	return spec[:end] + parts[0], parts[1:]
+	parts, depth := []string{""}, 0
+	for _, token := range tokens.FindAllString(spec, -1) {
+		switch token {
+		case "{", "(":
+			depth++
+		case "}", ")":
+			depth--
+		}
+		if token == "," && depth == 0 {
+			parts = append(parts, "")
+		} else {
+			parts[len(parts)-1] += token
+		}
+	}
+	return parts[0], parts[1:]
 }
+
+// tokens matches a quoted string of PromQL, or else one character.
+var tokens = regexp.MustCompile(`(?s)"(\\.|[^"\\])*"|'(\\.|[^'\\])*'|\x60[^\x60]*\x60|.`)
 
 // IsPlainName tells whether a selector is only a name. That may have dots and dashes, which PromQL would want quoted.
 func IsPlainName(text string) bool { return !strings.ContainsAny(text, `{}()[]"'=~*+ `) }
 
-// Parse reads a selector, followed by any of ,min=X ,max=X ,total_max=X ,max_series=N and ,ends_after=DURATION.
+// Parse reads a selector, followed by any of ,min=X ,max=X ,total_max=X ,max_series=N ,ends_after=DURATION
+// ,health=SERIES and ,error=SERIES.
 func Parse(spec string) (*Selector, error) {
 	text, options := Split(spec)
 	s := &Selector{Text: strings.TrimSpace(text)}
 	if err := s.parseMatchers(); err != nil {
 		return nil, err
 	}
+	if _, err := scrape.NewProfile([]scrape.Rule{s.Rule}); err != nil {
+		return nil, err
+	}
 	for _, option := range options {
-		if !s.parseOption(strings.TrimSpace(option)) {
-			return nil, fmt.Errorf("%q is none of min=NUMBER, max=NUMBER, total_max=NUMBER, max_series=COUNT and ends_after=DURATION: "+
-				"give each selector its own --series", option)
+		key, value, _ := strings.Cut(strings.TrimSpace(option), "=")
+		if kind, isHealth := map[string]health.Kind{"health": health.Success, "error": health.Error}[key]; isHealth {
+			if err := s.parseHealth(value, kind); err != nil {
+				return nil, fmt.Errorf("%s: %w", option, err)
+			}
+		} else if !s.parseOption(key, value) {
+			return nil, fmt.Errorf("%q is none of min=NUMBER, max=NUMBER, total_max=NUMBER, max_series=COUNT, ends_after=DURATION, "+
+				"health=SERIES and error=SERIES: give each selector its own --series", option)
 		}
 	}
 	_, err := scrape.NewProfile([]scrape.Rule{s.Rule})
@@ -69,8 +96,7 @@ func Renaming(metric, as string, matchers []*labels.Matcher, endsAfter wire.Dura
 	return &Selector{Text: metric, Rule: scrape.Rule{Metric: as}, EndsAfter: endsAfter, as: as, names: names, others: matchers}
 }
 
-func (s *Selector) parseOption(option string) (ok bool) {
-	key, text, _ := strings.Cut(option, "=")
+func (s *Selector) parseOption(key, text string) (ok bool) {
 	var err error
 	switch key {
 	case "max_series":
@@ -126,7 +152,7 @@ func (s *Selector) parseMatchers() (err error) {
 		return errors.New(`it has several patterns for the name: give one, and leave names out with __name__!~"PATTERN"`)
 	default:
 		s.Rule.Pattern, s.Rule.Except = append(patterns, ".+")[0], strings.Join(excepted, "|")
-		s.prefix = prefixOf(s.Rule.Pattern)
+		s.prefix = scrape.Prefix(s.Rule.Pattern)
 	}
 	return nil
 }

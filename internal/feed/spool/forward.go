@@ -163,6 +163,8 @@ func (s *Spool) sift(kept []entry, source *Source, e *entry) (_ []entry, sends b
 		s.linkTrouble(err)
 		s.postpone(source, client.CodeUnavailable)
 		return append(kept, *e), false
+	case s.holdFailure(source, *e):
+		return append(kept, *e), false
 	case source.precedesReturn(*e):
 		if !e.isMark() {
 			s.noteRan(source, source.slotAt(e.time))

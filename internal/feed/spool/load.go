@@ -176,7 +176,7 @@ func (c *contents) replay(change recordlog.Change) {
 		c.stamp = slices.Clone(change.Value)
 	case kindState:
 		err = c.state.decode(change.Value)
-	case kindListing: // it is read when it is needed
+	case kindListing, kindHealth: // they are read when they are needed
 	case kindList:
 		c.lists[change.ID] = true
 	case kindSource:

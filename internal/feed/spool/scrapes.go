@@ -33,6 +33,8 @@ type list struct {
 	key    uint64
 	target *Target
 	series scrape.List
+	// failed tells whether it has a series of [scrape.FailedMetric], once that is known.
+	failed *bool
 }
 
 // listUse is what needs a stored list.
@@ -74,7 +76,7 @@ func (tx *Tx) attach(s *Source, of *Target, taken scrape.Scrape) {
 func (s *Source) pack(target *Target, taken scrape.Scrape) *packed {
 	key := xxh3.HashSeed(binary.LittleEndian.AppendUint64(appendInts(nil, int64(target.shape)), taken.List.Hash()), s.id)
 	if s.list == nil || s.list.key != key {
-		s.list = &list{key, target, taken.List}
+		s.list = &list{key: key, target: target, series: taken.List}
 	}
 	return &packed{key, len(taken.Values), scrape.AppendValues(make([]byte, 0, 4*len(taken.Values)), taken.Values), s.list}
 }
@@ -112,7 +114,7 @@ func (s *Spool) readList(source *Source, p *packed) error {
 	}
 	r := &codec.Reader{B: value}
 	target := readTarget(r)
-	p.list = &list{p.key, target, scrape.List(r.B)}
+	p.list = &list{key: p.key, target: target, series: scrape.List(r.B)}
 	source.list = p.list
 	return r.Err()
 }
@@ -214,11 +216,15 @@ func (s *Spool) learnKeptLists(keptAt map[uint64]int64) {
 
 // holdOverQuota keeps the scrapes of a refused run, and all later ones of the same series, until the listing has another quota.
 func (s *Spool) holdOverQuota(source *Source, e entry, refusal client.Refusal) {
-	if source.overQuota == nil {
-		source.overQuota = map[uint64]bool{}
-	}
-	source.overQuota[e.scrape.key] = true
+	source.holdList(e.scrape.key)
 	s.warnOfQuota(source, refusal)
+}
+
+func (s *Source) holdList(key uint64) {
+	if s.overQuota == nil {
+		s.overQuota = map[uint64]bool{}
+	}
+	s.overQuota[key] = true
 }
 
 func (s *Spool) warnOfQuota(source *Source, refusal client.Refusal) {
@@ -243,6 +249,10 @@ func (s *Source) adoptQuota(lives []life) {
 func (s *Spool) retryOverQuota() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.releaseLists()
+}
+
+func (s *Spool) releaseLists() {
 	for _, source := range s.sources {
 		if source.overQuota != nil {
 			source.overQuota = nil

@@ -137,7 +137,7 @@ type Spool struct {
 	// told its time. Only the goroutine that settles changes the first.
 	archive, answering string
 	// takesPlain says that the archive can be told that a stream is no sum.
-	takesPlain, takesTargets, takesRefused, takesSince bool
+	takesPlain, takesTargets, takesRefused, takesSince, takesFailures bool
 	// tellRefusedAt is when the archive is next told what it has refused; zero if that has changed.
 	tellRefusedAt time.Time
 	awaiting      awaiting

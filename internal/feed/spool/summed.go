@@ -31,6 +31,7 @@ func (s *Spool) noteFeatures(features int) {
 	took := s.takesPlain
 	s.takesPlain, s.takesTargets = features >= wire.SummedFeatures, features >= wire.TargetFeatures
 	s.takesRefused, s.takesSince = features >= wire.RefusedFeatures, features >= wire.SinceFeatures
+	s.noteTakesFailures(features >= wire.DatedFeatures)
 	if took || !s.takesPlain {
 		return
 	}

@@ -218,7 +218,7 @@ func labelsBeyond(labels, others map[string]string) map[string]string {
 
 func partition(samples []scrape.Sample, allows func(metric string) bool) (allowed, rest []scrape.Sample) {
 	for _, sample := range samples {
-		if allows(sample.Series.Metric()) {
+		if metric := sample.Series.Metric(); metric == scrape.FailedMetric || allows(metric) {
 			allowed = append(allowed, sample)
 		} else {
 			rest = append(rest, sample)

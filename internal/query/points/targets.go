@@ -25,6 +25,8 @@ type targetWork struct {
 	fixedOf *catalog.Source
 	// repeats tells that a series of the metric in hand has one of them too.
 	repeats bool
+	// failures has those of the sources of the target in hand, by their indexes.
+	failures map[int]*view.Failures
 	// These are the lanes and samples of the series in hand.
 	lanes  []lane
 	times  []int64
@@ -49,7 +51,7 @@ func (w *Worker) addTargets() error {
 		for _, t := range w.targets.terms {
 			t.reset("")
 		}
-		w.targets.fixedOf = nil
+		w.targets.fixedOf, w.targets.failures = nil, nil
 	}()
 	candidates := catalog.CandidatesOf(w.Metrics)
 	for _, terms := range chains(w.Sources, w.MetricName) {
@@ -75,6 +77,9 @@ func (w *Worker) fix(source int) {
 
 // addTarget adds each metric of a chain. Those that are not named have one unseen row together.
 func (w *Worker) addTarget(chain []int, candidates func(catalog.Profile) catalog.Candidates) error {
+	if err := w.findFailures(chain); err != nil {
+		return err
+	}
 	named, stored := map[string]bool{}, map[string]bool{}
 	var open []int
 	for _, i := range chain {
@@ -157,6 +162,7 @@ func (w *Worker) take(chain []int, metric string) error {
 	}
 	for k, source := range chain {
 		w.limits[k], _ = w.limitsIn(source, metric)
+		w.retractFailed(source, metric)
 		if err := w.open(k, source, metric, w.spanOf(source)); err != nil {
 			return err
 		}

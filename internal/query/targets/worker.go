@@ -54,6 +54,9 @@ func (w *Worker) Run(ctx context.Context, out []byte, t *Table, task *Task, read
 	w.job = job{Table: t, task: task, ctx: ctx, reader: reader, counter: counter, out: out}
 	w.begin()
 	defer w.end()
+	for i := 0; i < len(task.Sources) && err == nil && !w.Scrapes; i++ {
+		err = reader.RetractFailed(ctx, i, &task.Sources[i], w.Metric, w.Memory)
+	}
 	for w.stretchIndex = 0; w.stretchIndex < t.stretches() && err == nil; w.stretchIndex++ {
 		w.grid = t.stretch(w.stretchIndex)
 		err = w.addStretch()

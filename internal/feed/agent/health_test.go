@@ -1,0 +1,71 @@
+package agent_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+)
+
+func nodePreset(s *scraper) []string {
+	specs, err := selection.Expand([]string{"node_exporter"})
+	s.must(err)
+	return specs
+}
+
+// nodePage has a load of 8 unless that collector has failed, 4 free bytes, and no bonds, which the machine lacks.
+func nodePage(loadWorks bool) string {
+	const rest = "node_memory_MemFree_bytes 4\nnode_scrape_collector_success{collector=\"bonding\"} 0\nnode_scrape_collector_success{collector=\"loadavg\"} "
+	if loadWorks {
+		return "node_load1 8\n" + rest + "1"
+	}
+	return rest + "0"
+}
+
+func TestAnExportersOwnWord(t *testing.T) {
+	playScrapeStories(t, map[string]func(*scraper){
+		"a collector that has worked is a hole while it fails, also after a restart without a link": func(s *scraper) {
+			s.start(nodePreset(s)...)
+			s.scrape(nodePage(false), nodePage(true), nodePage(false))
+			s.Link.Down.Store(true)
+			s.start(nodePreset(s)...)
+			s.scrape(nodePage(false), nodePage(true))
+			s.Link.Down.Store(false)
+			s.expectTotals("node_load1", "0", "8", "?", "?", "8")
+			s.expectTotals("node_memory_MemFree_bytes", "4", "4", "4", "4", "4")
+			s.expectTotals("node_bonding_active", "0", "0", "0", "0", "0")
+			s.expectTotals("up", "1", "1", "1", "1", "1")
+		},
+		"a health series counts though it is not selected": func(s *scraper) {
+			s.start("node_load1")
+			s.scrape(nodePage(true), nodePage(false))
+			s.expectTotals("node_load1", "8", "?")
+		},
+		"a failed collector counts in the term of narrower selectors": func(s *scraper) {
+			s.start("node_load1")
+			s.scrape(nodePage(true))
+			s.Link.Down.Store(true)
+			s.start("node_load1", "node_memory_MemFree_bytes")
+			s.scrape(nodePage(false))
+			s.Link.Down.Store(false)
+			s.spool.Drained()
+			s.expectTotals("node_load1", "8", "?")
+		},
+		"a selector names its own health series": func(s *scraper) {
+			s.start(`jobs,health=works{part="a,b"},min=0`, "users,error=errors", "other")
+			page := "jobs 1\nusers 2\nother 3\nworks{part=\"a,b\"} %d\nworks{part=\"c\"} %d\nerrors %d"
+			s.scrape(fmt.Sprintf(page, 1, 1, 0), fmt.Sprintf(page, 0, 1, 0), fmt.Sprintf(page, 1, 0, 1))
+			s.expectTotals("jobs", "1", "?", "1")
+			s.expectTotals("users", "2", "2", "?")
+			s.expectTotals("other", "3", "3", "3")
+		},
+		"a sample whose own time is not the present is unknown": func(s *scraper) {
+			s.start("jobs", "other")
+			stopped := fmt.Sprint("other 1\njobs 8 ", s.nextTick()-1000)
+			s.scrape(stopped, stopped, stopped, fmt.Sprint("other 1\njobs 8 ", time.Now().Add(time.Hour).UnixMilli()))
+			s.expectTotals("jobs", "8", "8", "?", "?")
+			s.expectTotals("other", "1", "1", "1", "1")
+		},
+	})
+}

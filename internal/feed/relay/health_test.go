@@ -1,0 +1,74 @@
+package relay
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+)
+
+// expectTotals checks the total of a metric at the scrape of each slot. NaN is one that is not complete.
+func (s selector) expectTotals(metric string, want ...float64) {
+	s.t.Helper()
+	s.Drained()
+	got := slices.Repeat([]float64{math.NaN()}, len(want))
+	for slot := range got {
+		if answer := s.total(metric, slot, slot); answer.Complete && len(answer.Series) > 0 {
+			got[slot] = answer.Series[0].Lower[0]
+		}
+	}
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		s.t.Errorf("the totals of %s are %v, want %v", metric, got, want)
+	}
+}
+
+func TestAFailedCollectorOfASendersTarget(t *testing.T) {
+	t.Parallel()
+	cluster, unknown := nodetest.Start(t, 3), math.NaN()
+	works := []string{"node_load1 8", `node_scrape_collector_success{collector="loadavg"} 1`, "node_procs_running 3"}
+	fails := []string{`node_scrape_collector_success{collector="loadavg"} 0`, "node_procs_running 3"}
+	t.Run("is a hole over a restart, and when it is sent again", func(t *testing.T) {
+		t.Parallel()
+		s := newSelector(t, cluster, "n1", "node_load1", "node_procs_running")
+		for range 2 {
+			for slot, lines := range [][]string{fails, works, fails, fails, works, works} {
+				s.send(s.scrape(s.at(slot), `rack="r"`, lines...)...)
+				s.restart("")
+			}
+			s.expectNothingWaits()
+			s.expectTotals("node_load1", 0, 8, unknown, unknown, unknown, 8)
+			s.expectTotals("node_procs_running", 3, 3, 3, 3, 3, 3)
+		}
+	})
+	t.Run("is a hole though the first scrape is whole only later", func(t *testing.T) {
+		t.Parallel()
+		s := newSelector(t, cluster, "n2", "node_load1")
+		first := s.scrape(s.at(0), "", works...)
+		s.send(slices.Concat(first[1:], s.scrape(s.at(1), "", fails...))...)
+		s.send(first[0])
+		s.expectNothingWaits()
+		s.expectTotals("node_load1", 8, unknown)
+	})
+	t.Run("leaves a sum unknown that lacks a file system", func(t *testing.T) {
+		t.Parallel()
+		s := newSelector(t, cluster, "n3")
+		rule, err := ParseRule("sum(node_filesystem_size_bytes)")
+		s.must(err)
+		flags := s.flags
+		s.flags = func(cfg *Config) {
+			flags(cfg)
+			cfg.Rules, cfg.Series = []Rule{rule}, selection.Set(Parts([]Rule{rule}))
+		}
+		s.restart("")
+		for slot, failed := range []int{0, 0, 1, 0, 0} {
+			lines := []string{`node_filesystem_size_bytes{mountpoint="/"} 1`, fmt.Sprint(`node_filesystem_device_error{mountpoint="/home"} `, failed)}
+			s.send(s.scrape(s.at(slot), "", append(lines, []string{`node_filesystem_size_bytes{mountpoint="/home"} 2`}[failed:]...)...)...)
+		}
+		s.expectNothingWaits()
+		s.expectTotals("node_filesystem_size_bytes", 3, 3, unknown, unknown, 3)
+		s.expectTotals("node_filesystem_size_bytes_parts", 3, 3, unknown, 3, 3)
+	})
+}
