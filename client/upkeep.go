@@ -14,6 +14,11 @@ func (c *Client) SetRetention(ctx context.Context, change wire.RetentionChange) 
 	return c.set(ctx, &request{method: http.MethodPost, target: "/v1/retention"}, nil, change, nil)
 }
 
+// SetBackdating changes how far back a write token may date its sites' starts, terms and streams.
+func (c *Client) SetBackdating(ctx context.Context, span Duration) error {
+	return c.set(ctx, &request{method: http.MethodPost, target: "/v1/backdating"}, nil, wire.Backdating{Span: &span}, nil)
+}
+
 // ConfirmClock has the cluster believe its clocks after a jump, and act on them at once.
 func (c *Client) ConfirmClock(ctx context.Context, confirmation wire.ClockConfirmation) error {
 	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/clock"}, confirmation, nil)

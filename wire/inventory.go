@@ -10,7 +10,7 @@ import (
 
 // Declaration is the body of POST /v1/machines. It is applied whole or not at all.
 type Declaration struct {
-	// Backdate lets a new source start in the past. It needs an administrator.
+	// Backdate lets starts, terms and streams lie in the past: for a write token, at its own sites and within [Times.Backdating].
 	Backdate bool      `json:"backdate,omitempty"`
 	Machines []Machine `json:"machines"`
 	// Seen is the [Listing.Inventory] by which its sender decided. The client fills it in for a [Machine.TakeBack], and for spans.

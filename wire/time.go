@@ -11,6 +11,8 @@ type Times struct {
 	Archive string `json:"archive,omitempty"`
 	// Features is the set of features that is on. Nodes that know no more than the second do not say.
 	Features int `json:"features,omitzero"`
+	// Backdating is how far back a write token may date its sites' starts, terms and streams.
+	Backdating Duration `json:"backdating,omitzero"`
 }
 
 // DatedFeatures is the least [Times.Features] with which an archive lets a write token date its sites' past.

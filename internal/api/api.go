@@ -128,6 +128,7 @@ func (s *server) routes() map[string]methods {
 		"/v1/corrections/reverse": {post: {admin, s.joined(s.reverse)}},
 
 		"/v1/retention":      {post: {admin, s.joined(ticketed(s.setRetention))}},
+		"/v1/backdating":     {post: {admin, s.joined(ticketed(s.setBackdating))}},
 		"/v1/upgrade":        {post: {admin, s.joined(s.endUpgrade)}},
 		"/v1/clock":          {post: {admin, s.joined(s.confirmClock)}},
 		"/v1/machines/reset": {post: {admin, s.joined(ticketed(s.resetMachine))}},

@@ -115,12 +115,12 @@ func decodeJSON(text []byte, into any) error {
 	return wire.Invalidf("at %.200q: the value has the wrong type; %s", wrong.JSONPointer, remedy)
 }
 
-// mayDeclare checks the right to backdate. The keeper checks sites, in one step with the change.
+// mayDeclare checks the right to backdate. The keeper checks sites and times, in one step with the change.
 func (s *server) mayDeclare(r *http.Request, d *wire.Declaration) error {
 	switch {
 	case !d.Backdate:
 	case !callerOf(r).IsAdmin():
-		return forbidden("backdating changes answers already given: it needs an administrator's token")
+		return s.Keeper.Current().CheckWriterMayBackdate(d)
 	case !s.Tokens:
 		return checkOwner(r)
 	}

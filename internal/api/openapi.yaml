@@ -403,6 +403,7 @@ paths:
                   horizons: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}, description: "Those of the streams that expire sooner, by name."}
                   archive: {type: string, description: The id of the archive.}
                   features: {type: integer, description: The set of features that is on.}
+                  backdating: {type: string, description: "How far back a write token may date its sites' starts, terms and streams. Absent if it may not."}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes:
     get:
@@ -476,6 +477,28 @@ paths:
       responses:
         "200":
           description: It is recorded, and the horizon has followed.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backdating:
+    post:
+      operationId: setBackdating
+      summary: Change how far back a write token may date its sites' starts, terms and streams (administrators)
+      parameters: [{$ref: "#/components/parameters/ticket"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [span]
+              additionalProperties: false
+              properties:
+                span: {type: string, example: 7d, description: "A duration. With 0s, only administrators may backdate."}
+      responses:
+        "200":
+          description: It is recorded.
           content:
             application/json:
               schema: {type: object}
@@ -835,7 +858,7 @@ components:
       additionalProperties: false
       required: [machines]
       properties:
-        backdate: {type: boolean, description: "Lets a source or a term start in the past, and a stream get a hold for its past. For administrators."}
+        backdate: {type: boolean, description: "Lets a source or a term start in the past. A write token may do that at its own sites, within the `backdating` of /v1/time. All else that needs it, such as a hold for stored readings, is for administrators."}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
         seen: {type: integer, description: The version of the inventory by which the sender decided. A `take_back` needs it. So does a span that was taken back before. A stream that is backdated into a term which has been changed since then carries over into the later terms.}
         restored:

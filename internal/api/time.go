@@ -17,6 +17,6 @@ func (s *server) tellTime(w http.ResponseWriter, r *http.Request) error {
 	}
 	current := s.Keeper.Current()
 	times := wire.Times{Now: now, Horizon: max(current.Horizon, 0), Archive: current.ID, Features: int(current.Features)}
-	times.Horizons = current.Horizons()
+	times.Horizons, times.Backdating = current.Horizons(), wire.Duration(current.BackdatingSpan())
 	return writeJSON(w, http.StatusOK, times)
 }

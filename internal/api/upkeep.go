@@ -34,6 +34,21 @@ func (s *server) setRetention(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusOK, struct{}{})
 }
 
+func (s *server) setBackdating(w http.ResponseWriter, r *http.Request) error {
+	var change wire.Backdating
+	if err := readSmallJSON(w, r, &change); err != nil {
+		return err
+	}
+	if change.Span == nil {
+		return wire.Invalidf(`give the "span", such as "7d", or "0s" to leave backdating to administrators`)
+	}
+	if err := s.Keeper.SetBackdating(r.Context(), int64(*change.Span)); err != nil {
+		return err
+	}
+	s.Logger.Info("set the span for backdating", "span", *change.Span, "by", callerOf(r).Name())
+	return writeJSON(w, http.StatusOK, struct{}{})
+}
+
 func (s *server) confirmClock(w http.ResponseWriter, r *http.Request) error {
 	var confirmation wire.ClockConfirmation
 	if err := readSmallJSON(w, r, &confirmation); err != nil {

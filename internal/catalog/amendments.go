@@ -18,7 +18,7 @@ func (s *Stream) Amendments() model.Amendments {
 }
 
 // declareInterval gives a stream its interval, or shortens it.
-func declareInterval(s *Stream, interval int64, mayChangePast bool) *wire.Error {
+func declareInterval(s *Stream, interval int64) *wire.Error {
 	switch {
 	case interval%s.Period != 0:
 		return wire.Invalidf("interval %v is no whole number of periods of %v; use a multiple, such as %v",
@@ -26,9 +26,6 @@ func declareInterval(s *Stream, interval int64, mayChangePast bool) *wire.Error 
 			wire.Duration(max(model.Floor(interval, s.Period), s.Period)))
 	case interval == 0, s.Interval != 0 && interval >= s.Interval:
 		return nil
-	case s.Interval == 0 && interval > s.Period && !mayChangePast:
-		return backdatedf("it has no interval, and one would change answers already given; begin a new term, or %s",
-			askToBackdate)
 	}
 	s.Interval = interval
 	return nil
@@ -43,5 +40,5 @@ func carryInterval(s, before *Stream, declared int64) *wire.Error {
 		declared = max(model.Floor(before.Interval, s.Period), s.Period)
 	}
 	s.Interval = 0
-	return declareInterval(s, declared, true)
+	return declareInterval(s, declared)
 }

@@ -17,10 +17,12 @@ import (
 // entry applies one entry of a declaration to the terms of its machine.
 type entry struct {
 	*Draft
-	in       *wire.Machine
-	backdate bool
-	terms    []*Machine
-	copied   map[*Machine]bool // the terms that may be modified
+	in *wire.Machine
+	// backdate says that the entry may describe the past, and amends that it may also change what is stored of it.
+	backdate, amends bool
+
+	terms  []*Machine
+	copied map[*Machine]bool // the terms that may be modified
 
 	old    []*Machine // the terms as it found them
 	listed *[]Correction
@@ -29,7 +31,7 @@ type entry struct {
 }
 
 func (d *Draft) entry(old []*Machine, in *wire.Machine, backdate bool) *entry {
-	return &entry{Draft: d, in: in, backdate: backdate, old: old, terms: slices.Clone(old), copied: map[*Machine]bool{}}
+	return &entry{Draft: d, in: in, backdate: backdate, amends: backdate && d.author.isAdmin(), old: old, terms: slices.Clone(old), copied: map[*Machine]bool{}}
 }
 
 // declareMachine returns a machine's terms as an entry of a declaration leaves them. Those that it
@@ -163,9 +165,9 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	m, id, in := e.edit(at), e.metricID(metric), e.in.Streams[metric]
 	source, exists := m.Source(id)
 	allTail := e.isAllTail(id, in)
-	if !e.backdate && (allTail || changesNoAnswer(source.Stream, in)) {
-		e.backdate = true
-		defer func() { e.backdate = false }()
+	if allTail || changesNoAnswer(source.Stream, in) {
+		defer func(backdate, amends bool) { e.backdate, e.amends = backdate, amends }(e.backdate, e.amends)
+		e.backdate, e.amends = true, true
 	}
 	planned := !exists && e.runsUntilPlannedEnd(at, id, in)
 	if !exists {
@@ -192,10 +194,7 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	case lo > s.Min || hi < s.Max:
 		return conflictf("it already has limits %v to %v; begin a new term to narrow them", wire.Float(s.Min), wire.Float(s.Max))
 	}
-	if err := declareHold(s, int64(in.Hold), e.backdate || !exists); err != nil {
-		return err
-	}
-	if err := declareInterval(s, int64(in.Interval), e.backdate || !exists); err != nil {
+	if err := e.declarePace(s, in, exists); err != nil {
 		return err
 	}
 	if err := e.declareFormerHold(s, in); err != nil {
@@ -329,10 +328,24 @@ func (e *entry) declareHistory(metric uint32, in wire.Stream) *wire.Error {
 	return nil
 }
 
-const askToBackdate = `an administrator may send "backdate": true`
+const askToBackdate = `send "backdate": true`
 
-// declareHold gives a stream its hold. That changes the level of any past that the stream has.
-func declareHold(s *Stream, hold int64, mayChangePast bool) *wire.Error {
+// declarePace gives a stream its hold and its interval. A first hold or interval changes what its stored readings mean.
+func (e *entry) declarePace(s *Stream, in wire.Stream, exists bool) *wire.Error {
+	was := *s
+	switch err := cmp.Or(declareHold(s, int64(in.Hold)), declareInterval(s, int64(in.Interval))); {
+	case err != nil || !exists:
+		return err
+	case s.Hold != was.Hold:
+		return e.needAdmin("it has no hold, and one would change answers already given, unless it comes with a new term")
+	case was.Interval == 0 && s.hasInterval():
+		return e.needAdmin("it has no interval, and one would change answers already given, unless it comes with a new term")
+	}
+	return nil
+}
+
+// declareHold gives a stream its hold.
+func declareHold(s *Stream, hold int64) *wire.Error {
 	switch {
 	case hold == 0 || hold == s.Hold:
 		return nil
@@ -341,8 +354,6 @@ func declareHold(s *Stream, hold int64, mayChangePast bool) *wire.Error {
 			wire.Duration(hold), wire.Duration(s.Period), wire.Duration(model.Ceil(hold, s.Period)))
 	case s.Hold != 0:
 		return conflictf("it already has hold %v; begin a new term to change it", wire.Duration(s.Hold))
-	case !mayChangePast:
-		return backdatedf(`it has no hold, and one would change answers already given; begin a new term, or %s`, askToBackdate)
 	}
 	s.Hold = hold
 	return nil
@@ -403,7 +414,7 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 	case resumed:
 		return backdatedf("it would return at the beginning of term %d, in the past; begin a new term, or %s", m.Term(), askToBackdate)
 	default:
-		return backdatedf(`its first slot begins at %s, in the past, which would falsify answers already given; leave start out, or have an administrator send "backdate": true`, spell(s.Start))
+		return backdatedf(`its first slot begins at %s, in the past, which would falsify answers already given; leave start out, or %s`, spell(s.Start), askToBackdate)
 	}
 	if resumed {
 		e.noteFormerHold(m, &s, before, int64(in.Hold))

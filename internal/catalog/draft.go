@@ -21,6 +21,8 @@ type Draft struct {
 	restoring bool
 	// seen is its [wire.Declaration.Seen].
 	seen uint64
+	// author is who makes the declaration at hand.
+	author Author
 
 	changed    map[string][]*Machine // all the terms of each name
 	newMetrics []string
@@ -128,7 +130,15 @@ func (d *Draft) resolve(
 			return nil, nil, err
 		}
 	}
-	return changed, sites, firstError(d.checkVoidsUnmade(declaration, changed), d.checkHandovers(changed, 0), d.checkDoubles(declaration, changed))
+	return changed, sites, firstError(d.checkVoidsUnmade(declaration, changed), d.checkHandovers(changed, 0), d.checkPast(declaration, changed))
+}
+
+// checkPast refuses what a backdated declaration may not say of the past.
+func (d *Draft) checkPast(declaration *wire.Declaration, changed map[string][]*Machine) error {
+	if !declaration.Backdate || d.author.isAdmin() {
+		return d.checkDoubles(declaration, changed)
+	}
+	return firstError(d.checkDated(changed), RefuseToWriter(d.checkDoubles(declaration, changed)))
 }
 
 // inOrder returns a declaration's entries in the order in which they apply. Terms before a machine's

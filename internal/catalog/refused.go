@@ -71,7 +71,7 @@ func validateRefused(d *wire.Declaration) error {
 	case r.By == "" && len(r.Metrics) > 0 && !d.Backdate:
 		return wire.Invalidf(`"refused" lacks "by"; give a name by which this producer can end it`)
 	case r.By == "" && !d.Backdate:
-		return backdatedf(`"refused" without "by" ends what other producers have said; %s`, askToBackdate)
+		return backdatedf(`"refused" without "by" ends what other producers have said; an administrator may %s`, askToBackdate)
 	case len(r.Metrics) > wire.MaxRefusedMetrics:
 		return wire.Invalidf(`"refused" may name %d metrics; end a name with "*" for all that begin like it`, wire.MaxRefusedMetrics)
 	case r.From < 0 || r.From > wire.MaxTime || r.To != 0 && (r.To <= r.From || r.To > wire.MaxTime):

@@ -1,14 +1,15 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// A write token can only make answers less sure, and deletes no fact. So an administrator can undo what it has said of
-// the past. Unlike other declarations, that is harmful when it comes late, so it names the version that its sender saw.
+// What a write token says against stored readings only makes answers less sure, and deletes no fact. So an administrator can
+// undo it. Unlike other declarations, that is harmful when it comes late, so it names the version that its sender saw.
 
 // SeenAll is the [wire.Declaration.Seen] of one that counts as made when it arrives.
 const SeenAll = 1 << 52
@@ -20,6 +21,9 @@ func (e *entry) takeBack(named int) error {
 		if !e.backdate || e.seen == 0 {
 			return wire.Invalidf(`machine %q: "take_back" changes the past; give "backdate" too, `+
 				`and as "seen" the "inventory" of a listing`, e.in.Name)
+		}
+		if !e.amends {
+			return e.needAdmin(fmt.Sprintf(`machine %q: "take_back" changes the past`, e.in.Name))
 		}
 		if e.seen > e.base.Version {
 			return conflictf("version %d of the inventory is yet to come, so nothing is taken back; list machine %q, and make a new request",

@@ -41,11 +41,11 @@ func (e *entry) findTerm() (at int, isNew bool, err error) {
 			latest+1,
 			in.Term,
 		)
-	case !found && in.Term == first-1 && e.backdate && in.Site != "" && len(in.Streams) > 0:
+	case !found && in.Term == first-1 && e.amends && in.Site != "" && len(in.Streams) > 0:
 		return 0, true, e.prependTerm()
 	case !found:
 		return 0, false, conflictf(
-			"machine %q has only terms %d to %d; leave term %d out, or backdate it and all between",
+			"machine %q has only terms %d to %d; leave term %d out, or have an administrator backdate it and all between",
 			in.Name,
 			first,
 			latest,
@@ -221,7 +221,7 @@ func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 	if in.NoHold {
 		hold = 0
 	}
-	err := declareHold(&s, hold, true)
+	err := declareHold(&s, hold)
 	return s, cmp.Or(err, carryInterval(&s, before, int64(in.Interval)))
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// A machine may run before it is declared, or come back before its next term, as when its link is down. Only an
-// administrator may put figures into that past. But an answer that left the machine out must not be called
+// A machine may run before it is declared, or come back before its next term, as when its link is down. A write token
+// may put figures only into the recent past; see author.go. But an answer that left the machine out must not be called
 // complete. So any token may say that readings wait: the source's Start moves back, which makes the time a tail, and
 // readings are refused there until an administrator admits them. See journal/waiting-readings.md.
 

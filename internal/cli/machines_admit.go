@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -16,8 +15,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
-	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 type machinesAdmitCmd struct {
@@ -44,7 +41,7 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 	listing.Machines = slices.DeleteFunc(listing.Machines, func(m client.Machine) bool {
 		return isStandIn(m) || mayBeDouble(m) && !choosesDouble(matchers, m.Name)
 	})
-	admitted := admissions(listing.Machines)
+	admitted := listings.Admissions(listing.Machines)
 	if len(admitted) == 0 {
 		_, err := fmt.Fprintln(console.Out, "Nothing to admit: no selected machine has readings that wait.")
 		return err
@@ -123,67 +120,13 @@ func (a *admitting) declare(ctx context.Context, archive *client.Client, entries
 	case len(names) == 1:
 		a.omitted.add(names[0], "%v", err)
 	default:
-		half := slices.IndexFunc(entries, func(m client.Machine) bool { return m.Name == names[len(names)/2] })
-		if err := a.declare(ctx, archive, entries[:half]); err != nil {
+		first, second := listings.Halve(entries)
+		if err := a.declare(ctx, archive, first); err != nil {
 			return err
 		}
-		return a.declare(ctx, archive, entries[half:])
+		return a.declare(ctx, archive, second)
 	}
 	return nil
-}
-
-// admissions returns the entries that take in the readings which wait. A stream gets a history back to
-// those before its start, an earlier term gets a stream that it lacks for those of its time, and a term moves back to
-// those between it and the one before.
-func admissions(machines []client.Machine) []client.Machine {
-	admitted := make([]client.Machine, len(machines))
-	for i, m := range machines {
-		entry := &admitted[i]
-		*entry = client.Machine{Name: m.Name, Term: m.Term, Streams: map[string]client.Stream{}}
-		first := i == 0 || machines[i-1].Name != m.Name
-		for metric, stream := range m.Streams {
-			if end := cmp.Or(stream.End, m.End); stream.Waiting == nil || end != nil && *end <= *stream.Waiting {
-				continue
-			}
-			early := *stream.Waiting < *cmp.Or(stream.History, stream.Start)
-			if entry.Streams[metric] = (client.Stream{}); early {
-				entry.Streams[metric] = client.Stream{History: stream.Waiting}
-			}
-			if resumes, ended := listings.ResumesFrom(machines, i, metric); ended != 0 && ended <= *stream.Waiting {
-				for k := i - 1; k >= 0 && machines[k].Name == m.Name; k-- { // it may have ended before its own term began
-					if before := &machines[k]; before.Site != m.Site || !maps.Equal(before.Labels, m.Labels) {
-						resumes = max(resumes, model.Ceil(*cmp.Or(before.End, m.Since), int64(stream.Period)))
-					}
-				}
-				own := entry.Streams[metric]
-				own.Since = new(max(resumes, *stream.Waiting))
-				if entry.Streams[metric] = own; *own.Since >= m.SinceOf(stream) { // the machine had other labels then
-					delete(entry.Streams, metric)
-				}
-				continue
-			}
-			from := *stream.Waiting
-			_, isTail := wire.CutUncounted(metric)
-			for k := i - 1; k >= 0 && machines[k].Name == m.Name && *cmp.Or(machines[k].End, &from) > *stream.Waiting; k-- {
-				if _, has := machines[k].Streams[metric]; has || isTail || catalog.HasTargetFor(&machines[k], metric) {
-					break
-				}
-				admitted[k].Streams[metric] = client.Stream{
-					Period: stream.Period, Hold: stream.Hold, Interval: stream.Interval, Min: stream.Min, Max: stream.Max, Target: stream.Target,
-					History: stream.Waiting, // or a term without a slot would not take it
-				}
-				from = max(from, *machines[k].End)
-			}
-			moves := first || !early || from != *stream.Waiting || *cmp.Or(machines[i-1].End, &from) <= from
-			if !first { // a restore may have put the seam within a slot of the term before
-				from = max(from, *cmp.Or(machines[i-1].End, &from))
-			}
-			if m.Since != nil && moves && from < *cmp.Or(entry.Since, m.Since) {
-				entry.Since = &from
-			}
-		}
-	}
-	return slices.DeleteFunc(admitted, func(entry client.Machine) bool { return len(entry.Streams) == 0 })
 }
 
 // admitLost admits the machines that were declared again before a restore, and that its backup does not
@@ -195,7 +138,7 @@ func admitLost(ctx context.Context, archive *client.Client) (admitted int, err e
 	}
 	machines := slices.DeleteFunc(slices.DeleteFunc(listing.Machines, mayBeDouble), isStandIn)
 	taken := map[string]bool{}
-	for _, m := range admissions(machines) {
+	for _, m := range listings.Admissions(machines) {
 		_, err := archive.Declare(ctx, client.Declaration{Machines: []client.Machine{m}})
 		if err == nil {
 			taken[m.Name] = true
@@ -230,7 +173,7 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 	}
 	var waiting, renamed, undecided, standIns []client.Machine
 	admissible := map[string]bool{}
-	for _, m := range admissions(listing.Machines) {
+	for _, m := range listings.Admissions(listing.Machines) {
 		admissible[m.Name] = true
 	}
 	for _, m := range listing.Machines {

@@ -15,6 +15,8 @@ type tokenCmd struct {
 	List   tokenListCmd   `cmd:"" help:"List the tokens."`
 	Show   tokenShowCmd   `cmd:"" help:"Show what the token in use allows, and until when."`
 	Revoke tokenRevokeCmd `cmd:"" help:"Revoke a token."`
+
+	Backdating tokenBackdatingCmd `cmd:"" help:"Show or change how far back a write token may date its sites' past."`
 }
 
 type tokenCreateCmd struct {

@@ -15,14 +15,16 @@ type storedCluster struct {
 	ReceiptKey    string
 	Revoked       []string
 	SharedKeyLeft bool
+	Backdating    int64
 }
 
 func storeCluster(c placement.Cluster) storedCluster {
 	return storedCluster{
 		ID: c.ID, Voters: c.Voters, Retention: c.Retention, Features: c.Features, ExpiresLate: c.ExpiresLate,
 		Witnessed: c.Witnessed, CellLabel: c.CellLabel, ReceiptKey: c.ReceiptKey, Revoked: c.Revoked, SharedKeyLeft: c.SharedKeyLeft,
-		Nodes:  each(c.Nodes, func(n placement.Node) storedNode { return storedNode(n) }),
-		Shards: each(c.Shards, storeShard),
+		Backdating: c.Backdating,
+		Nodes:      each(c.Nodes, func(n placement.Node) storedNode { return storedNode(n) }),
+		Shards:     each(c.Shards, storeShard),
 	}
 }
 
@@ -30,8 +32,9 @@ func (c storedCluster) load() placement.Cluster {
 	return placement.Cluster{
 		ID: c.ID, Voters: c.Voters, Retention: c.Retention, Features: c.Features, ExpiresLate: c.ExpiresLate,
 		Witnessed: c.Witnessed, CellLabel: c.CellLabel, ReceiptKey: c.ReceiptKey, Revoked: c.Revoked, SharedKeyLeft: c.SharedKeyLeft,
-		Nodes:  each(c.Nodes, func(n storedNode) placement.Node { return placement.Node(n) }),
-		Shards: each(c.Shards, storedShard.load),
+		Backdating: c.Backdating,
+		Nodes:      each(c.Nodes, func(n storedNode) placement.Node { return placement.Node(n) }),
+		Shards:     each(c.Shards, storedShard.load),
 	}
 }
 

@@ -34,6 +34,8 @@ type Cluster struct {
 	Revoked []string
 	// SharedKeyLeft says that a node was removed with the shared key, which therefore admits no new member.
 	SharedKeyLeft bool
+	// Backdating is read by BackdatingSpan. It is zero until an administrator sets it.
+	Backdating int64
 }
 
 // NodeState says what is to become of a node.

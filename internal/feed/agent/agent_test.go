@@ -468,17 +468,8 @@ var stories = map[string]func(*machine){
 		m.link.Down.Store(true)
 		m.take(0, "1234")
 		m.link.Down.Store(false)
-		m.awaitStored(2)
 		m.take(4, "56")
-		m.awaitStored(4)
-		waittest.Eventually(m.t, "word of the readings", func() bool {
-			return m.awaitTerm(1).Streams["jobs"].Waiting != nil
-		})
-		feedtest.Expect(m.t, m.cluster.Client(), m.t.Name(), "jobs", m.origin, period, "??3456?")
-		_, err := m.cluster.Client().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
-			{Name: m.t.Name(), Streams: map[string]client.Stream{"jobs": {History: &m.origin}}},
-		}})
-		m.must(err)
+		m.awaitStored(6)
 		m.expect("123456?")
 	},
 	"a new source is declared ahead of its first reading": func(m *machine) {

@@ -134,6 +134,7 @@ var changes = map[string]func(*scraper){
 		s.expectTotalsOf("up", second, "1", "1", "1", "1")
 	},
 	"scrapes from before the term of their labels leave a tail with those": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.start("jobs")
 		s.scrape("jobs 1")
 		s.Link.Down.Store(true)
@@ -192,6 +193,7 @@ var changes = map[string]func(*scraper){
 		s.expectTotals("load", "1", "2", "3", "4", "5", "6")
 	},
 	"a retired target returns when its exporter does": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.start("jobs")
 		s.scrape("jobs 1", "")
 		s.retire("target/node")
@@ -408,6 +410,7 @@ var relabellings = map[string]func(*scraper){
 		s.expectUnder("l4", "2")
 	},
 	"readings that were taken without a link wait under their own labels": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.labelled("a100")
 		s.scrape("load 1")
 		s.relabelOffline("l4")
@@ -432,6 +435,7 @@ var relabellings = map[string]func(*scraper){
 		s.expectUnder("l4", "----222233")
 	},
 	"a write token waits for both to be admitted": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.relabelOffline("a100", "l4")
 		s.times = s.times[:8]
 		s.expectUnder("a100", "????----")
@@ -441,6 +445,7 @@ var relabellings = map[string]func(*scraper){
 		s.expectUnder("l4", "----2222")
 	},
 	"labels that came and went without a link get a stand-in": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.labelled("a100")
 		s.scrape("load 1")
 		s.relabelOffline("l4", "a100")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -72,6 +73,7 @@ func TestEveryTotalHoldsAfterManyChangesWithoutALink(t *testing.T) {
 
 func TestAnAddedMetricIsUnknownWhileItsAgentIsStopped(t *testing.T) {
 	playScrapeStories(t, map[string]func(*scraper){"and comes back with another": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.start("load")
 		s.scrape("load 1")
 		s.Link.Down.Store(true)
@@ -144,6 +146,7 @@ func TestReadingsCountAtTheSiteWhereTheyWereTaken(t *testing.T) {
 			s.expectAt("bute", "1---")
 		},
 		"a mistyped site": func(s *scraper) {
+			feedtest.ForbidBackdating(s, s.Admin)
 			s.startAt("air")
 			s.scrape("load 1", "load 2")
 			s.startAt("ayr")
@@ -193,10 +196,13 @@ func (s *scraper) selectOffline(sets ...[]string) {
 	s.Link.Down.Store(false)
 }
 
-func TestOpenAWriteTokensAddedMetricsCountOnlyFromTheirTerm(t *testing.T) {
+func TestAWriteTokensAddedMetricsCountFromTheirFirstScrape(t *testing.T) {
 	playScrapeStories(t, map[string]func(*scraper){"without a link": func(s *scraper) {
 		s.selectOffline([]string{"load"}, []string{"load", "free,min=0,total_max=9"})
-		s.expectStillOpen("free", 1, [2]float64{2, 2}, [2]float64{0, 9})
+		time.Sleep(40 * time.Second)
+		if got := (&logged{scraper: s}).bounds("free", "")[1]; got != [2]float64{2, 2} {
+			s.Errorf("the bounds are %v", got)
+		}
 	}})
 }
 

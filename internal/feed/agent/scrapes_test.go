@@ -234,6 +234,7 @@ var scrapeStories = map[string]func(*scraper){
 		}
 	},
 	"before the term of a wider profile, the old metrics count and the new are set aside": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.start("jobs")
 		s.scrape("jobs 1\nload 1")
 		s.Link.Down.Store(true)
@@ -257,6 +258,7 @@ var scrapeStories = map[string]func(*scraper){
 		}
 	},
 	"a pattern that comes and goes without a link leaves a tail, and the old metrics count": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.start("stream", "load")
 		s.scrape("load 1\nfree 1")
 		s.Link.Down.Store(true)
@@ -319,6 +321,7 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("jobs", "5")
 	},
 	"a term that has all the streams it may still takes a tail": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.start("load")
 		s.scrape("load 1")
 		s.spool.Drained()
@@ -377,6 +380,7 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("jobs", "?", "?", "?", "7")
 	},
 	"an added metric is a tail until its stream begins": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.start("load")
 		s.scrape("load 1\njobs 1")
 		s.spool.Drained()
@@ -434,6 +438,7 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("jobs", "7", "?", "?", "?")
 	},
 	"before the term of a narrower profile, a scrape waits to be admitted": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.start("jobs", "load")
 		s.scrape("jobs 1\nload 1")
 		s.Link.Down.Store(true)
@@ -495,6 +500,7 @@ var scrapeStories = map[string]func(*scraper){
 		}
 	},
 	"a stream's readings are set aside while a target still answers": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		s.start("jobs")
 		s.scrape("jobs 1")
 		s.Link.Down.Store(true)
@@ -558,6 +564,7 @@ var scrapeStories = map[string]func(*scraper){
 		s.expect("target/node", "jobs{} 1", flood()[:100])
 	},
 	"scrapes wait for an archive that has no targets, and streams do not": func(s *scraper) {
+		feedtest.ForbidBackdating(s, s.Admin)
 		var upgraded atomic.Bool
 		via := s.Link.Via
 		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) {

@@ -351,6 +351,7 @@ func TestReadingsFromBetweenTermsWait(t *testing.T) {
 	m.origin = model.Floor(time.Now().UnixMilli(), period) - 10*period
 	token, err := admin.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
 	m.must(err)
+	feedtest.ForbidBackdating(t, admin)
 	config.Token = token
 	writer, err := client.New(config)
 	m.must(err)

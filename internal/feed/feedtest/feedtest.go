@@ -36,7 +36,7 @@ type Link struct {
 	Down atomic.Bool
 	// DropsDeclaration takes the link down once the archive has accepted a declaration, whose reply is lost.
 	DropsDeclaration atomic.Bool
-	// RefusesBackdating has the archive take a token for a write token.
+	// RefusesBackdating has the archive take a token for one that may date none of the past.
 	RefusesBackdating atomic.Bool
 	// Conflicts counts the declarations that the archive has refused as such.
 	Conflicts atomic.Int64

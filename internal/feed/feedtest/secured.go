@@ -64,3 +64,11 @@ func newClient(t testing.TB, cfg client.Config) *client.Client {
 	t.Cleanup(c.Close)
 	return c
 }
+
+// ForbidBackdating makes all of the past too old for a write token to date, so that its readings wait for an administrator.
+func ForbidBackdating(t testing.TB, admin *client.Client) {
+	t.Helper()
+	if err := admin.SetBackdating(t.Context(), 0); err != nil {
+		t.Fatal(err)
+	}
+}

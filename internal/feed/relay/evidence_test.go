@@ -849,6 +849,7 @@ func TestSamplesThatWaitForAnAdministratorHoldUpNoOthers(t *testing.T) {
 	s.must(err)
 	settings.Token, err = admin.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
 	s.must(err)
+	feedtest.ForbidBackdating(t, admin)
 	writer, err := client.New(settings)
 	s.must(err)
 	s.Forwarder = feedtest.Forward(t, spool.Config{Dir: t.TempDir(), Limit: 256}, writer)

@@ -455,6 +455,7 @@ func TestSamplesFromBeforeTheStartWaitForAnAdministrator(t *testing.T) {
 	if settings.Token, err = admin.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}}); err != nil {
 		t.Fatal(err)
 	}
+	feedtest.ForbidBackdating(t, admin)
 	writer, err := client.New(settings)
 	if err != nil {
 		t.Fatal(err)

@@ -56,7 +56,7 @@ func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, err
 	s.answering, s.awaiting = times.Archive, awaiting{}
 	s.archiveTime, s.askedAt = times.Now, answered
 	s.noteFeatures(times.Features)
-	s.horizons = times.Horizons
+	s.horizons, s.backdating = times.Horizons, int64(times.Backdating)
 	// As in [final], what is not a day old by this machine's clock has not expired.
 	if horizon := min(times.Horizon, model.Floor(time.Now().UnixMilli(), model.Day)-model.Day); horizon != s.horizon {
 		s.horizon = horizon

@@ -31,7 +31,7 @@ type recovery struct {
 	site
 	*feedtest.Forwarder
 	cfg spool.Config
-	// writeToken says that the spool is no administrator, and producer is its client.
+	// writeToken says that the spool may date none of the past, and producer is its client.
 	writeToken bool
 	producer   *client.Client
 	origin     int64
@@ -67,6 +67,7 @@ func (r *recovery) found(t *testing.T) {
 		var err error
 		config.Token, err = r.archive.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
 		r.must(err)
+		feedtest.ForbidBackdating(t, r.archive)
 	}
 	r.producer = connect()
 }

@@ -20,6 +20,9 @@ type declarer struct {
 	expired int64
 	// tellsPlain and tellsSince are copies of [Spool.takesPlain] and [Spool.takesSince].
 	tellsPlain, tellsSince bool
+	// backdating is a copy of [Spool.backdating], and unadmitted holds the machines whose admission has been refused.
+	backdating int64
+	unadmitted map[string]bool
 	// now is the archive's time, and skew how far that is ahead of this machine's clock.
 	now, skew int64
 	// known holds the terms of the site's machines, or at least of those of the copies.
@@ -73,6 +76,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	s.enterArchive()
 	d := &declarer{Spool: s, archive: archive, limits: s.cfg.Limits, expired: s.horizon, tellsPlain: s.takesPlain, taken: map[string]bool{}}
 	d.tellsSince = s.takesSince
+	d.backdating, d.unadmitted = s.backdating, map[string]bool{}
 	s.mu.Unlock()
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
 	d.holding, d.applied, d.retracted = map[uint64]bool{}, map[uint64]flags{}, map[name][]client.Span{}
@@ -129,6 +133,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		if asked, err = d.beginTerms(ctx, d.mayResume); err != nil {
 			return err
 		}
+	}
+	if err := d.admit(ctx); err != nil {
+		return err
 	}
 	d.settlePlacings()
 	d.completeDisplaced()

@@ -11,7 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Readings from before a source's start, or from between its terms, wait until an administrator admits them, or they expire.
+// Readings from before a source's start, or from between its terms, wait until they are admitted, or expire. See admit.go.
 
 // isEarly tells whether an entry speaks of a time before the source's start.
 func (s *Source) isEarly(e entry) bool {
@@ -37,7 +37,7 @@ func (s *Spool) noteEarly(source *Source, e entry) {
 	}
 	source.early = from
 	s.redeclare(source)
-	if source.isAside() { // any token may move its start back
+	if source.isAside() || from >= time.Now().UnixMilli()-s.backdating && !source.double { // the spool admits that time itself
 		return
 	}
 	s.warnEarly.Do(func() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Two machines of one site that have the same name, as clones do, feed the same sources. The one
@@ -28,7 +29,7 @@ const (
 	// SharedNameLabel holds a machine's own name, if it was declared under another.
 	SharedNameLabel = "shared_name"
 	// MaybeDoubleLabel is set if that may be the very machine that has the name.
-	MaybeDoubleLabel = "maybe_double"
+	MaybeDoubleLabel = wire.MaybeDouble
 )
 
 // step returns about how long it is from one of the source's readings to the next.

@@ -340,6 +340,7 @@ func TestNamesAndStarts(t *testing.T) {
 		"early readings are announced, and wait to be admitted": func(s site) {
 			var link feedtest.Link
 			link.Down.Store(true)
+			link.RefusesBackdating.Store(true)
 			f := feedtest.Forward(s, spool.Config{Dir: s.TempDir(), OwnMachine: true}, link.Client(s, s.cluster.URLs()))
 			stop := s.feed(f, "early", 0, 8)
 			waittest.Eventually(s, "a reading", func() bool { waiting, _ := f.Status(); return waiting > 0 })
@@ -400,6 +401,7 @@ func TestAWriteTokenLeavesNoPastCompleteWithoutItsMachine(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	feedtest.ForbidBackdating(t, s.archive)
 	f := feedtest.Forward(t, spool.Config{Dir: t.TempDir(), OwnMachine: true, Replaces: true}, connect())
 	s.loseASlot(f)
 

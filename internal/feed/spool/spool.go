@@ -138,6 +138,8 @@ type Spool struct {
 	archive, answering string
 	// takesPlain says that the archive can be told that a stream is no sum.
 	takesPlain, takesTargets, takesRefused, takesSince, takesFailures bool
+	// backdating is the archive's [wire.Times.Backdating].
+	backdating int64
 	// tellRefusedAt is when the archive is next told what it has refused; zero if that has changed.
 	tellRefusedAt time.Time
 	awaiting      awaiting

@@ -433,7 +433,7 @@ func (d *declarer) submitTerms(
 		}
 	case !isRefused:
 		return err
-	case half > 0 && refused.Code != client.CodeBackdated && (!backdate || refused.Code != client.CodeForbidden):
+	case half > 0 && refused.Code != client.CodeBackdated && (!backdate || refused.Code != client.CodeForbidden || d.backdating > 0):
 		return errors.Join(
 			d.submitTerms(ctx, asks[:half], backdate, refuse),
 			d.submitTerms(ctx, asks[half:], backdate, refuse),

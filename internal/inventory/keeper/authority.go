@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -70,6 +71,17 @@ func (a *authority) isAdmin(s *inventory.Snapshot) bool {
 	}
 	token, _ := s.Token(*a)
 	return token.Role == inventory.Admin
+}
+
+func (a *authority) author(s *inventory.Snapshot) (author catalog.Author) {
+	if a == nil {
+		return author
+	}
+	token, _ := s.Token(*a)
+	if author.Token = token.Name; token.Role != inventory.Admin {
+		author.Sites = append([]string{}, token.Sites...)
+	}
+	return author
 }
 
 // editFor is edit on somebody's authority.

@@ -26,7 +26,7 @@ const (
 var errManyDeclarations = wire.Overloadedf("too many declarations are waiting; try again, or declare many machines in one request")
 
 // Declare applies a declaration, whole or not at all, and returns an inventory version that holds
-// it and that every later request sees. The caller checks who may backdate.
+// it and that every later request sees. The caller checks [catalog.Catalog.CheckWriterMayBackdate].
 func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error) {
 	quota := k.quota(k.Current(), authorityOf(ctx))
 	quota.Reserve = func(bytes int64) error { return memory.Grow(ctx, bytes) }
@@ -106,15 +106,18 @@ func (k *Keeper) vet(ctx context.Context, d *wire.Declaration, slow int64) (*inv
 	draft := s.Draft(k.now())
 	draft.PutOffDefaults(slow)
 	by := authorityOf(ctx)
+	draft.SetAuthor(by.author(s))
 	if err = by.mayDeclare(s, draft, d); err != nil {
 		return nil, nil, err
 	}
 	quota := k.quota(s, by)
 	quota.Reserve = func(bytes int64) error { return memory.TryGrow(ctx, bytes) }
 	err = draft.DeclareWithin(d, quota)
-	if err == nil && !d.Backdate {
-		latest := k.latestStart(by.isAdmin(s))
-		err = cmp.Or(draft.CheckStarts(latest), s.CheckSince(d, latest), draft.CheckEnds())
+	if admin := by.isAdmin(s); err == nil && (!d.Backdate || !admin) {
+		latest := k.latestStart(admin)
+		if err = cmp.Or(draft.CheckStarts(latest), s.CheckSince(d, latest), draft.CheckEnds()); d.Backdate {
+			err = catalog.RefuseToWriter(err)
+		}
 	}
 	// Which starts are past, and which are next, cannot be told while the time is in doubt.
 	if doubt != nil && (err != nil || !draft.Empty()) {
@@ -340,6 +343,7 @@ func (l *leader) plan(s *inventory.Snapshot, began, now int64, batch []*queued, 
 			failed.against(q.Declaration))
 		if err == nil {
 			draft.PutOffDefaults(q.slow)
+			draft.SetAuthor(q.by.author(s))
 			err = draft.DeclareWithin(q.Declaration, l.quota(s, q.by))
 		}
 		q.refusal, q.drafted = err, q.drafted || err == nil

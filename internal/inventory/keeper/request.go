@@ -42,6 +42,8 @@ type request struct {
 	FreeMachine   *string        `json:",omitempty"`
 	Pardon        *pardonRequest `json:",omitempty"`
 	EndUpgrade    *wire.Pauses   `json:",omitempty"`
+	// SetBackdating is the new span, in milliseconds.
+	SetBackdating *int64 `json:",omitempty"`
 	// EndSeries names the series of receipts that is to be void.
 	EndSeries *string `json:",omitempty"`
 
@@ -100,6 +102,14 @@ func (k *Keeper) AddToken(ctx context.Context, t inventory.Token) error {
 // RevokeToken returns once no node makes a change on the token's authority.
 func (k *Keeper) RevokeToken(ctx context.Context, name string) error {
 	return k.set(ctx, request{RevokeToken: &name})
+}
+
+// SetBackdating sets how far back write tokens may date their sites' past.
+func (k *Keeper) SetBackdating(ctx context.Context, span int64) error {
+	if _, err := k.Current().SetBackdating(span); err != nil { // an earlier leader would not know the request
+		return err
+	}
+	return k.set(ctx, request{SetBackdating: &span})
 }
 
 // SetState begins to drain or remove a node, or makes it active again.
@@ -245,6 +255,10 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		s, err = l.decide(r, fmt.Sprintf("the cells of %.100q", r.Spread.Region), r.planSpread)
 	case r.SetRetention != nil, r.SetRetentionOf != nil:
 		s, err = l.setRetention(ctx, r)
+	case r.SetBackdating != nil:
+		s, err = l.decide(r, "the span for backdating", clusterPlan(func(c *placement.Cluster) (*placement.Cluster, error) {
+			return c.SetBackdating(*r.SetBackdating)
+		}))
 	case r.RecallHorizon != nil:
 		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {
 			return s.With(s.RecallHorizon(*r.RecallHorizon)), nil

@@ -356,9 +356,9 @@ func (f *federation) healAll() {
 	}
 }
 
-// settle waits for all that was not lost up to some time. Only a write token's readings may need to be admitted.
+// settle waits for all that was not lost up to some time. No administrator admits readings, except to show that a failure is for want of that.
 func (f *federation) settle(within time.Duration, until int64) {
-	admits, lastResort := f.correcting && f.credentials != "", time.Now().Add(within-time.Minute)
+	admits, lastResort := false, time.Now().Add(within-time.Minute)
 	f.eventually(within, func(ctx context.Context) error {
 		f.doubtPauses()
 		f.noteStandIns()
@@ -367,7 +367,7 @@ func (f *federation) settle(within time.Duration, until int64) {
 			return nil
 		}
 		if f.raiseQuotas(); !admits && time.Now().After(lastResort) {
-			admits, f.postponed = true, append(f.postponed, breaks("only a write token needs an administrator", "%v", err))
+			admits, f.postponed = true, append(f.postponed, breaks("no readings wait for an administrator", "%v", err))
 		}
 		if admits {
 			f.applyLostTerms()
@@ -375,9 +375,6 @@ func (f *federation) settle(within time.Duration, until int64) {
 		}
 		return err
 	})
-	if admits { // also those readings that had an excuse
-		f.operate("machines", "admit", "--yes")
-	}
 }
 
 // applyLostTerms gives back the terms for which spools wait, as their logs ask.
