@@ -92,13 +92,14 @@ func (c receipted) copyFolders() []string {
 	return copies
 }
 
-// startOn puts copies of some folders in the place of the nodes' own.
+// startOn puts copies of some folders in the place of the nodes' own. Like snapshots of one instant, they do not show their age.
 func (c receipted) startOn(folders []string, reboot bool) {
 	for i, folder := range folders {
 		if c.Wipe(i); reboot {
 			c.Reboot(i)
 		}
 		must(c.T, os.CopyFS(c.Config(i).Dir, os.DirFS(folder)))
+		must(c.T, os.RemoveAll(filepath.Join(c.Config(i).Dir, "inventory", "progress")))
 	}
 	for i := range 3 {
 		c.Start(i)

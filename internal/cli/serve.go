@@ -93,11 +93,7 @@ func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 	if cfg.Guests, err = localuser.GuestsOf(c.Data, c.AllowUser); err != nil {
 		return err
 	}
-	n, err := node.Start(cfg)
-	if err != nil {
-		return err
-	}
-	return n.Run(ctx)
+	return node.Serve(ctx, cfg)
 }
 
 func (c *serveCmd) logger(out io.Writer) (*slog.Logger, error) {

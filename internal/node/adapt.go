@@ -113,3 +113,8 @@ func (n *Node) proofStands() bool {
 	r := n.replica.Load()
 	return r != nil && r.ProofStands()
 }
+
+func (n *Node) isServing() bool {
+	r := n.replica.Load()
+	return r != nil && r.Ready() == nil
+}

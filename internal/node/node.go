@@ -128,6 +128,20 @@ func Start(cfg Config) (_ *Node, err error) {
 	return n, nil
 }
 
+// Serve runs a node until ctx ends or the node fails. A node that finds itself put back in time starts again.
+func Serve(ctx context.Context, cfg Config) error {
+	for {
+		n, err := Start(cfg)
+		if err != nil {
+			return err
+		}
+		if err := n.Run(ctx); !errors.Is(err, peer.ErrPutBack) || ctx.Err() != nil {
+			return err
+		}
+		cfg.TrustDisk = false // that word was about the first start
+	}
+}
+
 // lockFolder keeps other processes out of a data folder, until this one unlocks it or dies.
 func lockFolder(dir string) (*flock.Flock, error) {
 	if err := vfs.OS.MkdirAll(dir); err != nil {
@@ -163,7 +177,7 @@ func (n *Node) assemble() (err error) {
 	n.keeper, err = keeper.Open(keeper.Config{
 		Name: cfg.Name, Zone: cfg.Zone, Addr: cfg.PeerListen, Dir: filepath.Join(cfg.Dir, "inventory"),
 		CellLabel: cfg.CellLabel, ReplicaDir: n.replicaDir(), Standing: n.standing, Full: n.isFull,
-		Unopened: n.hasUnopened, Idle: n.isIdle, HeldSources: n.heldSources, OldReplicas: n.isOldCopy, ProofStands: n.proofStands,
+		Unopened: n.hasUnopened, Idle: n.isIdle, HeldSources: n.heldSources, OldReplicas: n.isOldCopy, ProofStands: n.proofStands, Serving: n.isServing,
 		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk, Markers: cfg.Markers,
 		FirstAdmin: firstAdmin, Key: key, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Extents: n.ingest.Extents, Search: n.ingest.Search,

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/peer/trail"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -44,7 +45,12 @@ type conn struct {
 	wake  chan struct{}
 	life  atomic.Pointer[string] // of the process that answered, once this side has dialed
 
+	// These are set once the connection runs.
+	theirs hello
+	track  *trail.Track
+
 	// Only who has the turn to write uses these.
+	mark  []byte
 	out   *bufio.Writer
 	spill *spillConn
 
@@ -82,7 +88,9 @@ func newConn(ctx context.Context, t *Transport, node string) *conn {
 }
 
 // run serves the socket until either side closes it and the handlers have returned.
-func (c *conn) run(socket net.Conn) {
+func (c *conn) run(socket net.Conn, theirs hello) {
+	c.theirs, c.track = theirs, c.t.trailTo(c.node).Open(theirs.Life)
+	defer c.track.Close()
 	var tasks sync.WaitGroup
 	context.AfterFunc(c.ctx, func() { socket.Close() })
 	c.out, c.spill = bufio.NewWriterSize(socket, writeBufferSize), beneath(socket)
@@ -125,6 +133,7 @@ func (c *conn) enqueueOutgoing(f outgoing) bool {
 
 // writeOwn writes a frame without waiting, and passes the turn to writeLoop if anything is left to do.
 func (c *conn) writeOwn(f outgoing) {
+	c.writeMark()
 	writePiece(c.out, f.frame, 0, len(f.payload))
 	f.written()
 	sent := c.out.Flush() == nil && !c.spill.pending()
@@ -175,6 +184,7 @@ func (c *conn) writeLoop() error {
 				return nil
 			}
 		}
+		c.writeMark()
 		for _, f := range batch {
 			writePiece(c.out, f.frame, 0, len(f.payload))
 			f.written()
@@ -195,9 +205,16 @@ func (c *conn) readLoop(r *frameReader, handlers *sync.WaitGroup) error {
 		if err != nil {
 			return err
 		}
+		if !c.t.isScreened(&c.theirs) {
+			return errScreenAgain
+		}
 		switch f.kind {
 		case kindMessage:
-			if receive, ok := c.t.receivers.Load(f.method); ok {
+			if f.method == markMethod {
+				if err := c.t.stopIfPutBack(c.node, c.track.TakeMark(f.payload)); err != nil {
+					return err
+				}
+			} else if receive, ok := c.t.receivers.Load(f.method); ok {
 				receive.(Receiver)(c.node, f.payload)
 			}
 		case kindCall:

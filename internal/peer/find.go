@@ -53,7 +53,8 @@ func (t *Transport) host(socket net.Conn, caller *hello) {
 	if l := (*t.links.Load())[caller.From]; l != nil && !l.healthy() {
 		signal(l.wanted)
 	}
-	t.echo(socket, t.untilTwinReturns(*caller))
+	hasNoTwin := t.untilTwinReturns(*caller)
+	t.echo(socket, func() bool { return hasNoTwin() && t.isScreened(caller) })
 }
 
 var errMoved = errors.New("it has moved to another address")

@@ -12,11 +12,11 @@ import (
 
 func TestTheHandshakeAndFramesKeepTheirBytes(t *testing.T) {
 	goldentest.Message[failure](t, "failure", 1)
-	goldentest.Message[hello](t, "greeting", 4)
+	goldentest.Message[hello](t, "greeting", 5)
 
 	var b bytes.Buffer
 	greeting := *goldentest.Full[hello]()
-	greeting.Revoked, greeting.Key, greeting.Proof = false, nil, nil // the sample is older than those fields
+	greeting.Revoked, greeting.Key, greeting.Proof, greeting.Had = false, nil, nil, nil // the sample is older than those fields
 	if err := writeHello(&b, greeting); err != nil {
 		t.Fatal(err)
 	}

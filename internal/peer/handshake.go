@@ -10,6 +10,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/peer/trail"
 )
 
 // magic opens every connection, and names the version of the handshake and the framing. What is
@@ -52,6 +54,11 @@ type hello struct {
 	// Key is the public half of the sender's [Screen.Signer], and Proof a signature by it.
 	Key   []byte `json:"key,omitempty"`
 	Proof []byte `json:"proof,omitempty"`
+	// Had holds, for each Life of the receiver, the last stamps of package trail that the sender has had from it.
+	Had map[string][]byte `json:"had,omitempty"`
+
+	// screenings is this transport's count when the handshake began.
+	screenings uint64
 }
 
 // refusal is a handshake that failed because of how the nodes are set up.
@@ -131,7 +138,10 @@ func (t *Transport) dial(ctx context.Context, node, address, purpose string) (_ 
 }
 
 func (t *Transport) hello(to, purpose string) hello {
-	h := hello{From: t.cfg.Name, To: to, Cluster: *t.cluster.Load(), Purpose: purpose, Life: t.life}
+	h := hello{From: t.cfg.Name, To: to, Cluster: *t.cluster.Load(), Purpose: purpose, Life: t.life, screenings: t.screenings.Load()}
+	if known, ok := t.trails.Load(to); ok {
+		h.Had = known.(*trail.Trail).Had()
+	}
 	if s := t.screen.Load(); s != nil {
 		h.Introduction = (*s).Introduce()
 	}
@@ -146,11 +156,15 @@ func (t *Transport) greet(socket net.Conn, ours hello) (hello, error) {
 		return hello{}, err
 	}
 	theirs, err := readHello(socket)
+	theirs.screenings = ours.screenings
 	if err == nil {
 		err = mismatch(ours, theirs)
 	}
 	if err == nil {
 		_, err = t.certify(socket, theirs)
+	}
+	if err == nil {
+		err = t.checkPast(theirs)
 	}
 	if s := t.screen.Load(); s != nil && err == nil && theirs.Cluster == ours.Cluster && theirs.Introduction != nil {
 		(*s).Answered(theirs.From, theirs.Introduction)
@@ -178,6 +192,10 @@ func (t *Transport) judge(socket net.Conn, theirs hello, ours *hello) error {
 		(*s).Called(theirs.From, theirs.Cluster, theirs.Introduction)
 	}
 	if err := mismatch(theirs, *ours); err != nil {
+		return err
+	}
+	if err := t.checkPast(theirs); err != nil {
+		ours.Refusal = fmt.Sprintf("node %s has been put back in time, and is starting again", t.cfg.Name)
 		return err
 	}
 	if err := t.admit(theirs); err != nil {
@@ -244,7 +262,7 @@ func (t *Transport) serve(raw net.Conn) {
 		if theirs.Purpose == purposeLive && theirs.From < t.cfg.Name {
 			defer t.share(c, theirs.Life)()
 		}
-		c.run(socket)
+		c.run(socket, theirs)
 	}
 }
 
@@ -262,6 +280,7 @@ func (t *Transport) welcome(socket net.Conn) (hello, error) {
 		return theirs, err
 	}
 	ours := t.hello(theirs.From, "")
+	theirs.screenings = ours.screenings
 	refused := errors.Join(t.prove(socket, &ours), t.judge(socket, theirs, &ours))
 	if err := errors.Join(refused, writeHello(socket, ours)); err != nil {
 		return theirs, err

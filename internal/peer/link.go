@@ -119,7 +119,7 @@ func (l *link) conn(lane Lane) *conn {
 			return
 		}
 		c.life.Store(&theirs.Life)
-		c.run(socket)
+		c.run(socket, theirs)
 		signal(l.overdue) // its process may have ended
 	})
 	return c

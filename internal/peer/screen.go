@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -34,6 +35,15 @@ func (t *Transport) SetScreen(s Screen) {
 	t.screen.Store(&s)
 	close(t.screenSet)
 }
+
+// ScreenAgain follows a change in what the Screen admits. The connections for frames deliver nothing more, and the peers'
+// heartbeats end, so that both ends greet each other again.
+func (t *Transport) ScreenAgain() { t.screenings.Add(1) }
+
+var errScreenAgain = errors.New("the nodes must greet each other again")
+
+// isScreened tells whether the Screen's verdict on a peer's greeting still stands.
+func (t *Transport) isScreened(theirs *hello) bool { return theirs.screenings == t.screenings.Load() }
 
 func (t *Transport) admit(theirs hello) error {
 	s := t.screen.Load()

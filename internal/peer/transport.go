@@ -86,14 +86,17 @@ type Transport struct {
 	lenders   sync.Map // the methods of HandleLent
 	receivers sync.Map // method → Receiver
 	accepted  sync.Map // node → sharedConn
+	trails    sync.Map // node → *trail.Trail
 
-	life      string // tells this process from others of the same name
-	twin      chan error
-	revoked   chan error
-	keyChecks atomic.Uint64
-	screen    atomic.Pointer[Screen]
-	screenSet chan struct{}
-	guests    sync.Map // node → *hello of the heartbeat that it keeps going here
+	life       string // tells this process from others of the same name
+	twin       chan error
+	revoked    chan error
+	putBack    chan error
+	keyChecks  atomic.Uint64
+	screenings atomic.Uint64 // counts the calls of ScreenAgain
+	screen     atomic.Pointer[Screen]
+	screenSet  chan struct{}
+	guests     sync.Map // node → *hello of the heartbeat that it keeps going here
 
 	unscreenedUntil atomic.Int64 // the uptime until which a node of an older version counts as present
 
@@ -119,7 +122,7 @@ func New(cfg Config) *Transport {
 	}
 	t := &Transport{
 		cfg: cfg, began: time.Now(), life: rand.Text(), twin: make(chan error, 1), screenSet: make(chan struct{}),
-		revoked: make(chan error, 1),
+		revoked: make(chan error, 1), putBack: make(chan error, 1),
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.streams = newStreamListener(t.ctx, cfg.Listener.Addr())

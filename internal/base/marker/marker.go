@@ -96,6 +96,9 @@ func (m *Marker) Shard(shard int) *Cell {
 // Doubt drops every proof. The positions stay, so a disk that is behind them is still known to be old.
 func (m *Marker) Doubt() { doubt(m.cells) }
 
+// Disown makes the next start unproved, whatever this process still notes.
+func (m *Marker) Disown() { m.cells[lifeCell].Note(0) }
+
 // DoubtShards is Doubt for the replicas alone.
 func (m *Marker) DoubtShards() { doubt(m.cells[firstShardCell:]) }
 

@@ -66,11 +66,19 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 
 // WriteSynced writes a file and syncs its content. Its name is durable only after SyncDir.
 func WriteSynced(fs FS, name string, data []byte) error {
+	return writeSynced(fs, name, func(string) ([]byte, error) { return data, nil })
+}
+
+func writeSynced(fs FS, name string, content func(name string) ([]byte, error)) error {
 	f, err := fs.Create(name)
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(data); err == nil {
+	data, err := content(name)
+	if err == nil {
+		_, err = f.Write(data)
+	}
+	if err == nil {
 		err = fs.SyncAll([]File{f})
 	}
 	return errors.Join(err, f.Close())
@@ -81,8 +89,13 @@ const SyncGroup = 64
 
 // WriteFile replaces a file durably. After a crash it has its old content or its new one.
 func WriteFile(fs FS, name string, data []byte) error {
+	return WriteFileOf(fs, name, func(string) ([]byte, error) { return data, nil })
+}
+
+// WriteFileOf is [WriteFile] for content that tells of its own file. The function gets the name of the new file, which is empty.
+func WriteFileOf(fs FS, name string, content func(temp string) ([]byte, error)) error {
 	temp := name + ".tmp"
-	err := WriteSynced(fs, temp, data)
+	err := writeSynced(fs, temp, content)
 	if err == nil {
 		err = fs.Rename(temp, name)
 	}

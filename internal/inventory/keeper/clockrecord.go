@@ -133,14 +133,16 @@ func ticksDuring(ticks <-chan time.Time, work func()) (n int) {
 	}
 }
 
-// saveClockAtStop lets the next start see clocks that are behind by however little, and spares it a wait if they are not.
-func (k *Keeper) saveClockAtStop() {
+// saveRecordsAtStop saves the clock and the progress. That lets the next start see clocks that are behind by however little,
+// and spares it a wait if they are not.
+func (k *Keeper) saveRecordsAtStop() {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		k.clock.record.writing <- struct{}{}
 		defer func() { <-k.clock.record.writing }()
 		k.recordClock(k.clockReport(), 0)
+		k.saveProgress(new(k.whereabouts()))
 	}()
 	select {
 	case <-done:

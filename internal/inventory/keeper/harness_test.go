@@ -215,9 +215,10 @@ func (f *freezableConn) Close() error {
 	return f.Conn.Close()
 }
 
+// copyDisk makes a copy whose age nothing shows, as a snapshot of the device is if no peer has heard of more.
 func (c *cluster) copyDisk(from, to string) {
 	c.t.Helper()
-	if err := errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from))); err != nil {
+	if err := errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from)), os.RemoveAll(filepath.Join(to, "progress"))); err != nil {
 		c.t.Fatal(err)
 	}
 }

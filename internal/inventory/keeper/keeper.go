@@ -93,6 +93,8 @@ type Config struct {
 	OldReplicas func() bool
 	// ProofStands, if set, tells whether the peers have let a replica serve on the marker's proof.
 	ProofStands func() bool
+	// Serving, if set, tells whether all the replicas vote and answer.
+	Serving func() bool
 	// Standing, if set, says how the replica of a shard stands with its peers at this very moment.
 	Standing func(shard int) Standing
 	// Outliers returns the extremes of this node's sources that break a limit which the snapshot
@@ -130,6 +132,7 @@ type Keeper struct {
 	wasBehind  bool   // the ledger was empty or damaged at some start, and had not caught up by this one
 	proof      proof
 	receipts   receipts
+	progress   progress
 	callers    callers
 	claim      atomic.Pointer[claim]
 	answers    sync.Map // node → the introduction with which it answered the last dial
@@ -193,6 +196,7 @@ func Open(cfg Config) (*Keeper, error) {
 		return nil, errors.Join(err, k.ledger.Close())
 	}
 	k.takeMarker()
+	k.loadProgress()
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.waitFor("it is starting")
 	k.lastLeader.Store(new(""))
@@ -251,7 +255,7 @@ func (k *Keeper) Close() error {
 	}
 	k.stop()
 	k.tasks.Wait()
-	k.saveClockAtStop()
+	k.saveRecordsAtStop()
 	return k.ledger.Close()
 }
 
@@ -272,6 +276,9 @@ func (k *Keeper) Await(ctx context.Context) error {
 func (k *Keeper) Ready() error {
 	if !k.ready.Load() {
 		return errors.New(k.Waiting())
+	}
+	if k.progress.unsettled.Load() {
+		return cmp.Or(k.ledger.Unsaved(), errUnsettled)
 	}
 	return k.ledger.Unsaved()
 }

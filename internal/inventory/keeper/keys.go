@@ -106,6 +106,8 @@ func (k *Keeper) stopIfTold() {
 		select {
 		case err := <-k.peers.Twin():
 			k.fail(err)
+		case err := <-k.peers.PutBack():
+			k.failAsPutBack(err)
 		case err := <-k.peers.Revoked():
 			if k.identity.Load().MemberAt > 0 {
 				err = fmt.Errorf("%w (%w)", ErrRemoved, err)

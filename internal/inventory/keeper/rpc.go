@@ -18,6 +18,7 @@ const (
 	methodHello         = "inventory.hello"
 	methodOutliers      = "inventory.outliers"
 	methodProbe         = "inventory.probe"
+	methodProgress      = "inventory.progress"
 	methodPull          = "inventory.pull"
 	methodPush          = "inventory.push"
 	methodReport        = "inventory.report"
@@ -34,6 +35,7 @@ func (k *Keeper) serve() {
 	k.peers.Handle(methodProbe, inJSONFrom(k.tellProbe))
 	k.peers.Handle(methodPull, k.givePull)
 	k.peers.Handle(methodPush, k.takePush)
+	k.peers.Receive(methodProgress, k.hearProgress)
 }
 
 func handle[In, Out any](k *Keeper, method string, answer func(context.Context, In) (Out, error)) {

@@ -35,9 +35,10 @@ func readSealed(disk vfs.FS, path string, into any) error {
 }
 
 func writeSealed(disk vfs.FS, path string, content any) error {
+	return vfs.WriteFileOf(disk, path, func(string) ([]byte, error) { return sealed(content) })
+}
+
+func sealed(content any) ([]byte, error) {
 	line, err := json.Marshal(content)
-	if err != nil {
-		return err
-	}
-	return vfs.WriteFile(disk, path, fmt.Appendf(nil, "%s\n%s", line, seal(line)))
+	return fmt.Appendf(nil, "%s\n%s", line, seal(line)), err
 }

@@ -32,10 +32,11 @@ func (k *Keeper) run() {
 	}
 	k.tasks.Go(k.gossip)
 	go k.keepClockRecord()
+	go k.keepProgress()
 	k.tasks.Go(func() { k.failUnlessStopped(k.watchForStrangers()) })
 	k.tasks.Go(func() { k.failUnlessStopped(k.watchForClaims()) })
 	k.waitFor("it is catching up with the inventory")
-	if k.awaitCallers() != nil || k.awaitWhatItHad() != nil {
+	if k.awaitCallers() != nil || k.awaitWhatItHad() != nil || k.awaitOtherSuspects() != nil {
 		return
 	}
 	k.tasks.Go(func() { k.failUnlessStopped(k.enter()) })

@@ -16,6 +16,7 @@ import (
 	"container/list"
 	"errors"
 
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/invariant"
 )
 
@@ -158,6 +159,14 @@ func (r *Replica) follows(p *peer) bool { return r.hears(p) && p.mode >= joining
 func (r *Replica) newID() id {
 	r.counter++
 	return id{r.life, r.counter}
+}
+
+// newBatchID mixes a batch's content into its name. A process that is put back in time repeats its counter, and a peer would
+// otherwise say that it has a new batch because it has the forgotten one.
+func (r *Replica) newBatchID(payload []byte) id {
+	name := r.newID()
+	name.life ^= uint64(codec.Checksum(payload))
+	return name
 }
 
 // due tells whether it is time to repeat what was sent at a tick, and if so notes the new time.

@@ -47,7 +47,7 @@ func (r *Replica) Write(facts []model.Fact, payload []byte, bulk bool, done Writ
 		(&batch{write: w}).endWrite(refusal)
 		return
 	}
-	b := r.batch(r.newID(), bulk)
+	b := r.batch(r.newBatchID(payload), bulk)
 	b.payload, b.write = payload, w
 	r.held += len(payload)
 	r.weigh(b, facts)

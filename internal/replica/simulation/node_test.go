@@ -52,7 +52,9 @@ type node struct {
 	failUntil       int
 	fuse            int // operations that change the disk before the power fails; 0 means no limit
 	dark            bool
-	unreadable      []string // it fails to read the files whose names end so
+	connections     map[string]*connection // by node; they end with the process
+	lostTime        int                    // by which its uptime has been put back
+	unreadable      []string               // it fails to read the files whose names end so
 }
 
 var errPower = errors.New("the power is off")
@@ -100,6 +102,7 @@ func (n *node) start() {
 	}
 	n.tell("%s starts (trusted: %v)", n.name, n.trust)
 	n.life++
+	n.connections = map[string]*connection{}
 	n.fs.SetFault(n.fault)
 	n.takeMarker()
 	e, err := engine.Open(engine.Config{
@@ -156,7 +159,7 @@ func (n *node) keepTime() {
 // later runs something in the node's present life, once it is not frozen.
 func (n *node) later(delay int, do func()) {
 	life := n.life
-	n.after(delay, func() {
+	n.afterFor(n, delay, func() {
 		switch {
 		case n.life != life || n.engine == nil:
 		case n.now < n.frozenUntil:

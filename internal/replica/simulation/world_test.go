@@ -18,6 +18,7 @@ const tick = 1000
 // world is a cluster, its network and its clock.
 type world struct {
 	seesCrashes bool // nodes can tell a process that has ended from one that is silent
+	hasTrails   bool // frames come with marks, by which a process notices that it was put back
 	*rand.Rand
 	now    int
 	events agenda
@@ -122,6 +123,7 @@ func (w *world) holders(shard int) (nodes []*node) {
 type event struct {
 	at, serial int
 	do         func()
+	owner      *node // if it is part of a process
 }
 
 type agenda []event
@@ -140,9 +142,11 @@ func (a *agenda) Pop() any {
 	return e
 }
 
-func (w *world) after(delay int, do func()) {
+func (w *world) after(delay int, do func()) { w.afterFor(nil, delay, do) }
+
+func (w *world) afterFor(owner *node, delay int, do func()) {
 	w.serial++
-	heap.Push(&w.events, event{w.now + delay, w.serial, do})
+	heap.Push(&w.events, event{w.now + delay, w.serial, do, owner})
 }
 
 func (w *world) every(period int, do func()) {
@@ -198,6 +202,9 @@ func (w *world) send(from, to *node, frame []byte) {
 			return
 		}
 		delay += l.until - w.now
+	}
+	if !w.carries(from, to) {
+		return
 	}
 	if delay += w.IntN(1 + w.jitter); w.chance(w.delays) {
 		delay += w.IntN(pick(w, 3, 30, 200) * tick)
