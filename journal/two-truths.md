@@ -6,7 +6,7 @@ The argument ends as soon as any program has been told: each is then an ordinary
 
 | script | the history that is answered wrongly | the plain one with the same bytes | what would tell them apart |
 |---|---|---|---|
-| old-disks-serve-the-past | All replicas are put back on snapshots of time T, and rebooted | A power cut at T | Something outside the disks. A producer's receipt is that, once it comes. To demand one after every power cut would stop archives that have no live producer |
+| snapshots-of-one-instant-serve-the-past | All replicas are put back on snapshots of time T, and rebooted | A power cut at T | Something outside the disks. A producer's receipt is that, once it comes. To demand one after every power cut would stop archives that have no live producer |
 | missing-grows-after-declaration | A machine runs before it has ever had a link | There is no such machine | Declaring it first. To refuse its readings later would keep `missing` down, and the wrong total too |
 | lost-spool-alone-knew-machine | The same, and its spool is then lost | The machine was installed later | The same |
 | unheard-target-is-not-in-sum | A sender loses a target's first scrapes whole | The target was added later | A list of targets, which remote write does not have. The relay's own `--scrape` has |

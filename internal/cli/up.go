@@ -24,6 +24,7 @@ type upCmd struct {
 	Port      int      `default:"7700" help:"First port. The nodes take one each for clients, then one each for peers (default: ${default})."`
 	Retention string   `help:"How long a new cluster keeps readings, such as 90d (default: forever). Later it can only lengthen that."`
 	AllowUser []string `placeholder:"USER" help:"The users who may read and write besides this one and root, or all."`
+	TrustDisk bool     `help:"For this start, vouch that no later copy of the folder is to be had. On an older copy, this gives up what was saved since."`
 	Demo      bool     `help:"Feed the cluster from a simulated federation whose links flap."`
 }
 
@@ -63,6 +64,9 @@ func (c *upCmd) Run(ctx context.Context, console *Console) error {
 	}
 	for _, name := range c.AllowUser {
 		args = append(args, "--allow-user="+name)
+	}
+	if c.TrustDisk {
+		args = append(args, "--trust-disk")
 	}
 	cluster, err := localcluster.Start(localcluster.Config{
 		Nodes: c.Nodes, Dir: c.Data, BasePort: c.Port, Args: args,
