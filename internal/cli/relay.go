@@ -27,21 +27,23 @@ import (
 type relayCmd struct {
 	Spooling
 	Naming
-	Metric       []string        `sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X][,ends_after=DURATION]" help:"What to pass on of remote write (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, its limits, and after how long a silent series has left its sum. May be repeated."`
-	Interval     client.Duration `required:"" placeholder:"DURATION" help:"The scrape interval, the sender's and the relay's own. A longer silence is unknown."`
-	MachineLabel string          `default:"instance" help:"The label that names the machine. A port is left off."`
-	ReplicaLabel []string        `placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets, or none (default: replica,*_replica,__replica__,replica_id, where the target's up has them too)."`
-	WholeAfter   client.Duration `placeholder:"DURATION" help:"Say that the sender loses no part of a scrape, and delivers all within this time. Sums need this if the sender filters series, or does not count them."`
-	WholeBefore  time.Time       `placeholder:"TIME" help:"Say that no part of the scrapes before this time was lost with another spool, or around an upgrade. An example is 2026-03-01T12:00:00Z."`
-	PassLabel    []string        `placeholder:"NAME" help:"Labels of the series that become those of their machines, such as gpu,rack."`
-	Listen       string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`
-	SecretFile   string          `placeholder:"FILE" help:"File with the bearer token that senders must present."`
-	AllowUser    []string        `placeholder:"USER" help:"Without a secret, the users who may send besides this one and root, such as prometheus; or all."`
-	TLSCert      string          `name:"tls-cert" and:"tls" placeholder:"FILE" help:"The relay's certificate, in PEM."`
-	TLSKey       string          `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
-	ConfigFile   string          `name:"config" placeholder:"FILE" help:"A YAML file with further flags, such as interval: 30s. It is read again when it changes."`
-	DryRun       bool            `help:"Store nothing, and list what would be stored or refused, and why."`
-	DryRunListen string          `placeholder:"ADDRESS" help:"Where a dry run takes remote write, which it drops (default: 127.0.0.1:7691, unless there is a --scrape)."`
+	Metric        []string        `sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X][,ends_after=DURATION]" help:"What to pass on of remote write (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, its limits, and after how long a silent series has left its sum. May be repeated."`
+	Interval      client.Duration `required:"" placeholder:"DURATION" help:"The scrape interval, the sender's and the relay's own. A longer silence is unknown."`
+	MachineLabel  string          `default:"instance" help:"The label that names the machine. A port is left off."`
+	ReplicaLabel  []string        `placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets, or none (default: replica,*_replica,__replica__,replica_id, where the target's up has them too)."`
+	DistinctLabel []string        `placeholder:"NAME" help:"Labels by which two senders' targets of one job and instance measure different things, so that both count."`
+	OneSite       bool            `help:"Say that all targets belong to --site, though their own label site has several values."`
+	WholeAfter    client.Duration `placeholder:"DURATION" help:"Say that the sender loses no part of a scrape, and delivers all within this time. Sums need this if the sender filters series, or does not count them."`
+	WholeBefore   time.Time       `placeholder:"TIME" help:"Say that no part of the scrapes before this time was lost with another spool, or around an upgrade. An example is 2026-03-01T12:00:00Z."`
+	PassLabel     []string        `placeholder:"NAME" help:"Labels of the series that become those of their machines, such as gpu,rack."`
+	Listen        string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`
+	SecretFile    string          `placeholder:"FILE" help:"File with the bearer token that senders must present."`
+	AllowUser     []string        `placeholder:"USER" help:"Without a secret, the users who may send besides this one and root, such as prometheus; or all."`
+	TLSCert       string          `name:"tls-cert" and:"tls" placeholder:"FILE" help:"The relay's certificate, in PEM."`
+	TLSKey        string          `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
+	ConfigFile    string          `name:"config" placeholder:"FILE" help:"A YAML file with further flags, such as interval: 30s. It is read again when it changes."`
+	DryRun        bool            `help:"Store nothing, and list what would be stored or refused, and why."`
+	DryRunListen  string          `placeholder:"ADDRESS" help:"Where a dry run takes remote write, which it drops (default: 127.0.0.1:7691, unless there is a --scrape)."`
 
 	cfg    relay.Config
 	limits map[string]spool.Limits
@@ -89,6 +91,7 @@ func (c *relayCmd) configure(log *slog.Logger) error {
 func (c *relayCmd) configureNames(log *slog.Logger) error {
 	cfg := relay.Config{MachineLabel: c.MachineLabel, ReplicaLabels: c.ReplicaLabel, Interval: c.Interval, Log: log}
 	cfg.Unnamed, cfg.PassLabels = c.unnamed(), c.PassLabel
+	cfg.DistinctLabels, cfg.OneSite = c.DistinctLabel, c.OneSite
 	if c.WholeAfter < 0 {
 		return errors.New("--whole-after: give a length such as 6s")
 	}
@@ -140,7 +143,10 @@ func (c *relayCmd) serve(ctx context.Context, console *Console) error {
 func (c *relayCmd) answer(ctx context.Context, listener net.Listener, scheme string, handler *relay.Relay, run func(context.Context)) error {
 	defer handler.Close()
 	server := &http.Server{
-		Handler: handler, ConnContext: localuser.WithCaller, ErrorLog: slog.NewLogLogger(c.cfg.Log.Handler(), slog.LevelWarn),
+		Handler: handler, ErrorLog: slog.NewLogLogger(c.cfg.Log.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return relay.WithConnection(localuser.WithCaller(ctx, conn))
+		},
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 10 * time.Minute,
 	}
 	c.cfg.Log.Info("taking remote write", "url", scheme+"://"+listener.Addr().String()+relay.WritePath)

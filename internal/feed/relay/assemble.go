@@ -191,19 +191,24 @@ func (a *assembly) storeReports() {
 			a.waits = a.waits || of.target != nil
 			continue
 		}
+		if placed && of.rule == nil {
+			of.rule = r.ruleFor(selection.ReportName(r.outlet.name, r.metric), of.target)
+		}
+		mayCount := placed && !a.withholds(r.view, of.rule)
+		if !mayCount && !a.expired {
+			a.waits = true
+			continue
+		}
 		r.stored = true
 		if of.list == "" {
 			series, _ := a.strip(a.of, r.view, r.metric, slices.Clone(r.own)) // labels that no series may have are refused by the archive
 			of.list, _ = scrape.NewList([]scrape.Series{series})              // one series is always in order
 		}
 		taken := scrape.Scrape{List: of.list, Values: []float64{r.value}}
-		if !placed {
+		if !mayCount {
 			samples, _ := taken.Samples() // it has just been packed
 			a.setAside(r.view, samples)
 			continue
-		}
-		if of.rule == nil {
-			of.rule = r.ruleFor(selection.ReportName(r.outlet.name, r.metric), of.target)
 		}
 		a.deliver(r.view, of.rule, sample{value: taken.Digest(), scrape: &taken})
 	}
@@ -259,6 +264,11 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	case lack == nil && placed && (a.followsLooseSeries(v) || a.awaitsEarlierHealth(v, samples)):
 		a.isEarly = true
 		return false
+	case lack == nil && placed && a.withholds(v, v.rule):
+		if !a.expired {
+			return false
+		}
+		a.setAside(v, a.selected(v, samples))
 	case lack == nil && placed && a.storeScrape(v, samples):
 		a.noteWhole(v)
 		a.noteSoundScrape()
@@ -307,7 +317,7 @@ func (a *assembly) isCountedWhole(v *view, samples []gathered) bool {
 // concludeLate is conclude for a scrape that is done with. Mostly a request has been sent again.
 func (a *assembly) concludeLate(v *view, samples []gathered) (done bool) {
 	switch {
-	case a.isCountedWhole(v, samples) && a.place(a.of, v, a.time) && a.storeScrape(v, samples):
+	case a.isCountedWhole(v, samples) && a.place(a.of, v, a.time) && a.doubleOf(v, "") == nil && a.storeScrape(v, samples):
 	case a.settled || len(samples) == 0 && math.IsNaN(a.said(v, selection.Up)) && math.IsNaN(a.said(v, countName)):
 		a.giveUp(v, samples, true)
 	default:

@@ -875,6 +875,7 @@ func TestSamplesThatWaitForAnAdministratorHoldUpNoOthers(t *testing.T) {
 }
 
 func returnBesideAnother(s selector) {
+	s.also(func(cfg *Config) { cfg.DistinctLabels = []string{"probe"} })
 	east := func(slot int) { s.sendFrom("192.0.2.2", s.scrape(s.at(slot), `probe="east"`, "jobs 5")...) }
 	east(0)
 	s.send(slices.Concat(s.scrape(s.at(2), `probe="west"`, "jobs 3"), s.scrape(s.at(3), `probe="west"`, "jobs 3"))...)
@@ -906,18 +907,4 @@ func TestOpenATargetThatIsAwayPassesForRelabelled(t *testing.T) {
 		err = errors.New("the total lacked one target, which now has a hole")
 	}
 	knowntest.Open(t, "lacked one target", err)
-}
-
-func TestOpenATwinThatIsFirstHeardWithNewLabelsCountsTwice(t *testing.T) {
-	t.Parallel()
-	s := newSelector(t, nodetest.Start(t, 3), "paired", "jobs")
-	for slot := range 4 {
-		s.send(s.scrape(s.at(slot), `replica="a",rack="old"`, "jobs 5")...)
-		s.send(s.scrape(s.at(slot), `replica="b",rack="new"`, "jobs 5")...)
-	}
-	var err error
-	if s.Drained(); s.total("jobs", 1, 2).Series[0].Lower[0] > 5 {
-		err = errors.New("the target counts twice")
-	}
-	knowntest.Open(t, "counts twice", err)
 }

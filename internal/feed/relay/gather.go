@@ -45,6 +45,8 @@ type instance struct {
 	views   []*view
 	// superseded has the latest identities that others have followed.
 	superseded []string
+	// senderOf names a sender for each identity that has come on one connection with another. It is only replaced.
+	senderOf map[string]string
 	// generation changes with the set of views.
 	generation int32
 	// open is by time.
@@ -275,6 +277,7 @@ func (r *request) gatherReports(of *instance, in *incoming) {
 		if g := r.gathering(of, given.Timestamp); g != nil {
 			v := r.viewOf(of, labelsOf(in.series), false)
 			v.saw(given.Timestamp, r.interval)
+			r.noteConnection(of, v)
 			of.noteReport(v, in.series.Metric())
 			if in.series.Metric() == countName {
 				r.noteCounted(of, v, given.Timestamp)
@@ -430,6 +433,6 @@ func (r *Relay) sweep(of *instance, now int64) {
 		if len(r.namesakes[of.anywhere()]) == 0 {
 			delete(r.namesakes, of.anywhere())
 		}
-		r.spentNotes = append(r.spentNotes, of.noteID(instanceNote, 0), of.noteID(knownNote, 0))
+		r.spentNotes = append(r.spentNotes, of.noteID(instanceNote, 0), of.noteID(knownNote, 0), of.noteID(sendersNote, 0))
 	}
 }

@@ -53,6 +53,9 @@ func (j *judge) reason(o *obstacle) (why, mend string) {
 		proved, all := j.replicaNames(o.series, o.other)
 		return "series differ in a label that their up does not have. If it is the exporter's, give --replica-label " +
 			cmp.Or(proved, "none") + ". If it tells twin senders apart, say so", "--replica-label " + all
+	case sendersUntold:
+		of := j.instanceOf(o.series)
+		return doubleAdvice(j.viewOfUp(of, o.series).labels, j.viewOfUp(of, o.other).labels), ""
 	case reselected:
 		return "a scrape came as its sum was added or widened, so part of it may have been ignored. If the sender was stopped then, say so",
 			wholeBefore(j.summedSince(j.rule) + ordinarySkew.Milliseconds())

@@ -168,6 +168,9 @@ func (r *Relay) loadNotes(hasSources bool) error {
 		case n.kind == labelsNote:
 			r.resumeLabelsNote(&n)
 			return nil
+		case n.kind == sendersNote:
+			r.instance(n.senders.key, now).senderOf = n.senders.senderOf
+			return nil
 		case n.kind == censusNote:
 			r.resumeCensus(&n, now)
 			return nil
@@ -277,6 +280,8 @@ const (
 	// censusNote has the count of a short scrape as its series.
 	censusNote
 	labelsNote
+	// See doubles.go for this one.
+	sendersNote
 )
 
 // name names a source in the spool.
@@ -305,6 +310,7 @@ type note struct {
 	overridden []jobLabel
 	summing    []summing
 	labels     machineLabels
+	senders    sendersOf
 }
 
 func (n *note) encode() []byte {
@@ -369,6 +375,8 @@ func (n *note) code(c *coder) {
 		codeList(c, (*[]prompb.Label)(&n.series.labels), func(l *prompb.Label) { c.texts(&l.Name, &l.Value) })
 	case labelsNote:
 		n.labels.code(c)
+	case sendersNote:
+		n.senders.code(c)
 	case overriddenNote:
 		codeList(c, &n.overridden, func(l *jobLabel) { c.texts(&l.job, &l.instance, &l.name) })
 	default:

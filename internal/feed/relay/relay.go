@@ -59,6 +59,10 @@ type Config struct {
 	// ReplicaLabels name the labels that tell apart senders which scrape the same targets. A name may
 	// begin with *, for any beginning. If it is nil, the usual names count where an up proves them.
 	ReplicaLabels []string
+	// DistinctLabels name the labels by which targets of one job and instance measure different things, whoever sends them.
+	DistinctLabels []string
+	// OneSite says that all targets belong to the spool's site, whatever values their label site has.
+	OneSite bool
 	// WholeAfter, if set, says that senders deliver a scrape's samples within that time of each other, whatever its count says.
 	WholeAfter client.Duration
 	// WholeBefore says that no part of the scrapes before this time was lost with another spool, or around an upgrade.
@@ -384,6 +388,7 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 		return status, err
 	}
 	in := &request{Relay: r, now: r.Now().UnixMilli(), interval: int64(interval), sender: sender, program: req.UserAgent(), packet: came}
+	in.connection = connectionOf(req)
 	if err := in.read(body, decoders[came.proto]); errors.Is(err, errLongLabels) {
 		return http.StatusRequestEntityTooLarge, err
 	} else if err != nil {
@@ -438,6 +443,7 @@ func (r *request) store() error {
 		r.takeCensus()
 		r.addProofs()
 		r.gather()
+		r.saveJoined()
 		r.assembleDue()
 		r.saveGatherings()
 		asked := r.interval

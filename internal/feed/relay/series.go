@@ -103,8 +103,11 @@ type request struct {
 	now, interval int64
 	// sender is the host that the request came from, and program its User-Agent.
 	sender, program string
-	deliveries      []*delivery
-	bySource        map[key]*delivery
+	// connection is as in [connectionOf], and joined has the instances of which that has shown two views to have one sender.
+	connection int64
+	joined     []*instance
+	deliveries []*delivery
+	bySource   map[key]*delivery
 	// sightings holds what series say of the labels that are passed on, by machine.
 	sightings    map[string][]sighting
 	relabellings map[string]*relabelling

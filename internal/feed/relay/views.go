@@ -27,6 +27,8 @@ type view struct {
 	closed      []int64
 	// gathers says that its series were gathered, and not only its reports.
 	gathers bool
+	// connections are the latest that have brought its reports.
+	connections []int64
 	// feeds is the name of its outlet, in a note.
 	feeds string
 	// Since the start, it hasReport of any kind, and hasUp or a count. It isLookalike if it has only others, beside a view that does.

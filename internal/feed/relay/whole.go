@@ -25,6 +25,7 @@ const (
 	countShort
 	countLacking
 	twinsUntold
+	sendersUntold
 	spoolLost
 	upgraded
 	reselected
@@ -92,7 +93,7 @@ func (j *judge) obstacleTo(s *addition) *obstacle {
 	if o := j.untilSettled(s); o != nil {
 		return o
 	}
-	if o := j.untoldTwins(s.time); o != nil {
+	if o := cmp.Or(j.untoldTwins(s.time), j.objectionOfDoubles(s)); o != nil {
 		return o
 	}
 	var found *obstacle

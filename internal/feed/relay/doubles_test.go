@@ -1,0 +1,141 @@
+package relay
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+)
+
+// sendOn sends on one of several connections from the usual address.
+func (s *site) sendOn(connection int, series ...prompb.TimeSeries) {
+	request := post(series...)
+	request.RemoteAddr = fmt.Sprint("192.0.2.1:", 2000+connection)
+	expectReply(s.t, s.handler, request, http.StatusNoContent, "")
+}
+
+// also restarts the relay with a further setting.
+func (s selector) also(change func(*Config)) {
+	flags := s.flags
+	s.flags = func(cfg *Config) { flags(cfg); change(cfg) }
+	s.restart(s.rule)
+}
+
+// sendPair has two senders scrape 8 jobs in some slots, the second so much later. They differ in the label monitor.
+func (s selector) sendPair(from, to int, lag int64) {
+	for slot := from; slot < to; slot++ {
+		s.sendOn(0, s.scrape(s.at(slot), `monitor="a"`, "jobs 8")...)
+		s.sendOn(1, s.scrape(s.at(slot)+lag, `monitor="b"`, "jobs 8")...)
+	}
+}
+
+// expectTotal checks the bounds of a metric's total between two scrapes. It is exact if they are equal, and else incomplete.
+func (s selector) expectTotal(metric string, from, to int, lower, upper float64) {
+	s.t.Helper()
+	s.Drained()
+	got := s.total(metric, from, to)
+	if len(got.Series) != 1 || got.Series[0].Lower[0] != lower || got.Series[0].Upper[0] < upper || got.Complete != (lower == upper) {
+		s.t.Errorf("%s from %d to %d is %+v, want %v to %v", metric, from, to, got.Series, lower, upper)
+	}
+}
+
+var storiesOfDoubles = map[string]func(selector){
+	"two senders of one job and instance do not add up, also after their wait": func(s selector) {
+		s.with("jobs,min=0", "up,min=0")
+		s.sendPair(0, 3, 7000)
+		s.restart("")
+		s.sendPair(3, 6, 7000)
+		for range 2 {
+			s.awaitHole("target/node-2", 1)
+			s.awaitHole("target/node-2/up", 1)
+			s.expectTotal("jobs", 1, 4, 8, 16)
+			s.expectTotal("up", 1, 4, 1, 2)
+			s.pass(2 * longMemory)
+			s.pass(2 * longMemory)
+			s.sendOn(1, s.scrape(s.at(2)+7000, `monitor="b"`, "jobs 8")...)
+		}
+		s.Drained()
+		if s.stored("target/node-2/aside", 1)[0] == "-" {
+			s.t.Error("the second sender's samples are not kept")
+		}
+	},
+	"nor do they behind a proxy": func(s selector) {
+		for slot := range 4 {
+			request := post(s.scrape(s.at(slot/2), fmt.Sprintf(`monitor="%d"`, slot%2), "jobs 8")...)
+			request.Header.Set("X-Forwarded-For", "192.0.2.7")
+			expectReply(s.t, s.handler, request, http.StatusNoContent, "")
+		}
+		s.expect("target/node-2", "-", "-")
+	},
+	"the second sender counts while the first is away, and the first one's backlog then does not": func(s selector) {
+		s.sendPair(0, 2, 7000)
+		for slot := 2; slot < 7; slot++ {
+			s.sendOn(1, s.scrape(s.at(slot)+7000, `monitor="b"`, "jobs 8")...)
+		}
+		for slot := 2; slot < 7; slot++ {
+			s.sendOn(0, s.scrape(s.at(slot), `monitor="a"`, "jobs 8")...)
+		}
+		s.expect("target/node", "jobs{} 8", "jobs{} 8", "-", "-", "-", "-", "-")
+		s.expect("target/node-2", "-", "-", "-", "jobs{} 8", "jobs{} 8", "jobs{} 8", "jobs{} 8")
+	},
+	"both count once their label is said to tell them apart": func(s selector) {
+		s.sendPair(0, 4, 7000)
+		s.also(func(cfg *Config) { cfg.DistinctLabels = []string{"monitor"} })
+		s.pass(time.Minute)
+		s.expectTotal("jobs", 1, 2, 16, 16)
+	},
+	"one sender's targets add up once a connection has brought both, and still do after a restart": func(s selector) {
+		s.sendPair(0, 3, 7000)
+		s.sendOn(0, s.scrape(s.at(3)+7000, `monitor="b"`, "jobs 8")...)
+		s.wait(time.Second)
+		s.expectTotal("jobs", 1, 2, 16, 16)
+		s.restart("")
+		s.sendOn(0, s.scrape(s.at(3), `monitor="a"`, "jobs 8")...)
+		s.sendPair(4, 7, 7000)
+		s.expectTotal("jobs", 1, 5, 16, 16)
+	},
+	"modules add up on any connections": func(s selector) {
+		for slot := range 4 {
+			s.sendOn(0, s.scrape(s.at(slot), `module="icmp"`, "jobs 5")...)
+			s.sendOn(1, s.scrape(s.at(slot), `module="http"`, "jobs 3")...)
+		}
+		s.expectTotal("jobs", 1, 2, 8, 8)
+	},
+	"a sum waits for the same proof": func(s selector) {
+		s.dir = s.t.TempDir()
+		s.restart("sum(jobs)")
+		s.sendPair(0, 3, 0)
+		s.pass(2 * time.Minute)
+		s.expectSums(none, none, none)
+		s.awaitUnknown("load", 1)
+		s.send(slices.Concat(s.scrape(s.at(3), `monitor="a"`, "jobs 8"), s.scrape(s.at(3), `monitor="b"`, "jobs 8"))...)
+		s.pass(2 * time.Minute)
+		s.expectSums(16, 16, 16, 16)
+	},
+	"a twin that is first heard with new labels does not count twice": func(s selector) {
+		s.with("jobs,min=0")
+		for slot := range 4 {
+			s.sendOn(0, s.scrape(s.at(slot), `replica="a",rack="old"`, "jobs 5")...)
+			s.sendOn(1, s.scrape(s.at(slot), `replica="b",rack="new"`, "jobs 5")...)
+		}
+		s.awaitHole("target/node-2", 1)
+		s.expectTotal("jobs", 1, 2, 5, 10)
+	},
+}
+
+func TestDoubles(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	for i, name := range slices.Sorted(maps.Keys(storiesOfDoubles)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			storiesOfDoubles[name](newSelector(t, cluster, fmt.Sprint("m", i), "jobs", "up"))
+		})
+	}
+}
