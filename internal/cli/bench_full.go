@@ -44,15 +44,16 @@ func (r *RigFlags) rig(console *Console) bench.Rig {
 
 type benchFullCmd struct {
 	RigFlags
-	Mix        []bench.Mix   `default:"levels,over" enum:"levels,over" help:"Kinds of question, each on a copy of its own (default: ${default})."`
-	Steps      []bench.Step  `default:"costs,storm,other-data" enum:"costs,storm,other-data" help:"What to measure (default: ${default})."`
-	LevelRate  uint16        `help:"Level questions a second in the storm (default: 700, or 560 on three nodes)."`
-	OverRate   uint16        `help:"The same for over questions (default: 400, or 320)."`
-	Schedulers uint16        `help:"Programs that wait for the backlog during the storm, each with one question a minute."`
-	LoadOnly   bool          `help:"Load what the steps need, and measure nothing."`
-	Duration   time.Duration `default:"75s" group:"For a trial" help:"Length of the storm (default: ${default})."`
-	Warmup     time.Duration `default:"10s" group:"For a trial" help:"How long questions are asked, unmeasured, before it (default: ${default})."`
-	Count      uint16        `default:"500" group:"For a trial" help:"Questions in each set whose cost is measured (default: ${default})."`
+	Mix          []bench.Mix   `default:"levels,over" enum:"levels,over" help:"Kinds of question, each on a copy of its own (default: ${default})."`
+	Steps        []bench.Step  `default:"costs,storm,other-data,cuts,standing" enum:"costs,storm,other-data,cuts,standing" help:"What to measure (default: ${default})."`
+	LevelRate    uint16        `help:"Level questions a second in the storm (default: 700, or 560 on three nodes)."`
+	OverRate     uint16        `help:"The same for over questions (default: 400, or 320)."`
+	StandingRate uint16        `help:"Rules and panels a second in the standing mix (default: 2000, or 1000)."`
+	Schedulers   uint16        `help:"Programs that wait for the backlog during the storm, each with one question a minute."`
+	LoadOnly     bool          `help:"Load what the steps need, and measure nothing."`
+	Duration     time.Duration `default:"75s" group:"For a trial" help:"Length of the storm, and of the standing mix (default: ${default})."`
+	Warmup       time.Duration `default:"10s" group:"For a trial" help:"How long questions are asked, unmeasured, before the storm. The standing mix takes three times that (default: ${default})."`
+	Count        uint16        `default:"500" group:"For a trial" help:"Questions in each set whose cost is measured (default: ${default})."`
 }
 
 func (b *benchFullCmd) Validate() error {
@@ -66,7 +67,7 @@ func (b *benchFullCmd) Run(ctx context.Context, console *Console) error {
 	defer collectSeldom()()
 	full := bench.Full{
 		Rig: b.rig(console), Mixes: b.Mix, Steps: b.Steps, Warmup: b.Warmup, Duration: b.Duration, Count: int(b.Count),
-		Rates: map[bench.Mix]float64{bench.LevelMix: float64(b.LevelRate), bench.OverMix: float64(b.OverRate)},
+		Rates: map[bench.Mix]float64{bench.LevelMix: float64(b.LevelRate), bench.OverMix: float64(b.OverRate), bench.StandingMix: float64(b.StandingRate)},
 		Seed:  b.Questions, LoadOnly: b.LoadOnly, Schedulers: int(b.Schedulers),
 	}
 	wrong, err := full.Run(ctx, console.Out)

@@ -16,6 +16,11 @@ const (
 	Labels     Class = "labels"
 	Everything Class = "everything"
 
+	// The classes of the standing mix.
+	Rule         Class = "rule"
+	Panel        Class = "panel"
+	AllSitesWeek Class = "all-sites-week"
+
 	// Scheduler is a question that waits for readings, and so has no goal.
 	Scheduler Class = "scheduler"
 
@@ -40,6 +45,8 @@ const (
 	OverMix Mix = "over"
 	// LevelMix asks for totals: four fifths are then=avg, and the rest max, min or p95.
 	LevelMix Mix = "levels"
+	// StandingMix has rules and dashboards, which repeat with a sliding range.
+	StandingMix Mix = "standing"
 )
 
 type classInfo struct {
@@ -69,6 +76,9 @@ var classes = []classInfo{
 	{WeekOffset, 5, 150 * time.Millisecond, "every site, hourly, a week, until now"},
 	{Labels, 8, 150 * time.Millisecond, "any labels, range and step"},
 	{Everything, 2, 300 * time.Millisecond, "every source, all history"},
+	{Rule, 0, 20 * time.Millisecond, "a rule"},
+	{Panel, 0, 50 * time.Millisecond, "a panel of a site or a machine"},
+	{AllSitesWeek, 0, 300 * time.Millisecond, "a panel of all sites' week"},
 	{Saved, 0, 50 * time.Millisecond, "live write, sent to saved"},
 	{Visible, 0, 50 * time.Millisecond, "live write, sent to saved and visible"},
 	{VisibleSmall, 0, 50 * time.Millisecond, "the same, smallest tenth of sites"},

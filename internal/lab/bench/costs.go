@@ -158,18 +158,3 @@ func (k *costing) afterStarts(ctx context.Context, n int) (startCosts, error) {
 		restarted: firstB.cpu / laterB.cpu, cold: firstA.cpu / laterA.cpu,
 	}, ctx.Err()
 }
-
-// byMetric asks the same n questions about each metric, after as many others.
-func (k *costing) byMetric(ctx context.Context, n int) map[sim.Metric]cost {
-	costs := map[sim.Metric]cost{}
-	sets := [][]drawn{k.draw(n), k.draw(n)}
-	for _, stream := range k.federation.Streams {
-		for _, set := range sets {
-			for i := range set {
-				set[i].query.Metric = string(stream.Metric)
-			}
-			costs[stream.Metric] = k.ask(ctx, set)
-		}
-	}
-	return costs
-}

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
 
 // Step is a part of a [Full] benchmark.
@@ -22,8 +20,12 @@ const (
 	Costs Step = "costs"
 	// Storm asks in an open loop through the sites' return and the faults.
 	Storm Step = "storm"
-	// OtherData finds the costs of questions about relayed data and unrounded floats.
+	// OtherData finds the costs of questions about relayed data, unrounded floats, and machines with two terms.
 	OtherData Step = "other-data"
+	// Cuts finds the costs of selections that cut across sites and racks.
+	Cuts Step = "cuts"
+	// Standing asks rules and dashboards, while the past changes and a node is dead.
+	Standing Step = "standing"
 )
 
 // What the headline takes. Less makes a run a trial.
@@ -37,7 +39,7 @@ type Full struct {
 	Rig
 	Mixes []Mix
 	Steps []Step
-	// Rates are the storm's questions a second. Each defaults to that at which none must fail.
+	// Rates are the questions a second of the storm and of the standing mix. Each defaults to that at which none must fail.
 	Rates            map[Mix]float64
 	Warmup, Duration time.Duration
 	// Count is how many questions are the first after a start.
@@ -60,7 +62,10 @@ func (f *Full) Run(ctx context.Context, out io.Writer) (wrong int, err error) {
 		contents = append(contents, fiveMetrics)
 	}
 	if f.takes(OtherData) {
-		contents = append(contents, otherData)
+		contents = append(contents, otherData, secondTerms)
+	}
+	if f.takes(Cuts) || f.takes(Standing) {
+		contents = append(contents, lastWeek)
 	}
 	err = f.with(ctx, contents, func() error {
 		if f.LoadOnly {
@@ -80,7 +85,17 @@ func (f *Full) takeSteps(ctx context.Context, out io.Writer) error {
 		}
 	}
 	if f.takes(OtherData) {
-		if err := f.withCopy(ctx, otherData, func(a *archive) error { return f.measureOtherData(ctx, out, a) }); err != nil {
+		if err := f.measureOtherData(ctx, out); err != nil {
+			return err
+		}
+	}
+	if f.takes(Cuts) {
+		if err := f.withCopy(ctx, lastWeek, func(a *archive) error { return f.measureCuts(ctx, out, a) }); err != nil {
+			return err
+		}
+	}
+	if f.takes(Standing) {
+		if err := f.withCopy(ctx, lastWeek, func(a *archive) error { return f.measureStanding(ctx, out, a) }); err != nil {
 			return err
 		}
 	}
@@ -221,32 +236,4 @@ func stormFigures(r *Record, rateBar, waitRateBar bar) []figure {
 		{key: "ready", about: "the killed node's start to ready, s", value: ready, bar: bar{goal: readyGoal.Seconds()}},
 		{key: "memory", about: "a node's own memory, GiB", value: float64(r.NodeMemory) / (1 << 30), bar: memoryBar},
 	})
-}
-
-func (f *Full) measureOtherData(ctx context.Context, out io.Writer, a *archive) error {
-	for _, mix := range f.Mixes {
-		fmt.Fprintf(f.Log.Notes, "asking the %s mix about other data\n", mix)
-		var costs map[sim.Metric]cost
-		record, err := a.withCosting(ctx, mix, f.Seed, func(k *costing) error {
-			costs = k.byMetric(ctx, f.Count)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		for _, kind := range []struct {
-			metric     sim.Metric
-			key, about string
-		}{
-			{sim.RunningJobs, "plain", "small integers"}, {sim.RelayedJobs, "relayed", "relayed data with long holds"}, {sim.Utilisation, "floats", "unrounded floats"},
-		} {
-			about := fmt.Sprintf("%d days of %s, ", min(f.Days, otherData.mostDays), kind.about)
-			f.add(mix, figure{key: kind.key + "_cpu", about: about + "processor ms", value: costs[kind.metric].cpu})
-			f.add(mix, figure{key: kind.key + "_p99", about: about + "p99 ms", value: costs[kind.metric].p99})
-		}
-		if err := f.card.report(out, fmt.Sprintf("the %s mix about other data", mix), record); err != nil {
-			return err
-		}
-	}
-	return nil
 }

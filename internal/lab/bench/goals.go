@@ -23,6 +23,12 @@ var (
 	cpuBars  = map[Mix]bar{LevelMix: {21, 12}, OverMix: {33, 20}}
 	smallBar = bar{2, 1.2}
 
+	standingRateBar = bar{2000, 5000}
+	// cutBar is nanoseconds for a reading of a selection that cuts across sites.
+	cutBar = bar{5, 2.5}
+	// unlikeBar is what a level question costs about relayed data, or across terms, over its cost about plain streams.
+	unlikeBar = bar{1.5, 1.2}
+
 	restartedBar, coldBar = bar{1.1, 1.1}, bar{1.8, 1.3}
 	memoryBar             = bar{3, 2} // GiB
 	diskBar               = bar{diskMust, 0.56}

@@ -53,12 +53,17 @@ type content struct {
 	mostDays int
 	// bytes is the disk to allow for a reading of each metric together, on one replica.
 	bytes float64
+	// terms gives every machine a second term.
+	terms bool
 }
 
 var (
-	fiveMetrics = content{"five-metrics", sim.Metrics, 1 << 16, 5 * diskMust}
-	// The other kinds of data have an archive of their own, so that the headline's stays as it is defined.
-	otherData = content{"other-data", []sim.Metric{sim.RunningJobs, sim.RelayedJobs, sim.Utilisation}, 8, 10}
+	fiveMetrics = content{name: "five-metrics", metrics: sim.Metrics, mostDays: 1 << 16, bytes: 5 * diskMust}
+	// The other kinds of data have archives of their own, so that the headline's stays as it is defined.
+	otherData   = content{name: "other-data", metrics: []sim.Metric{sim.RunningJobs, sim.RelayedJobs, sim.Utilisation}, mostDays: 8, bytes: 10}
+	secondTerms = content{name: "second-terms", metrics: []sim.Metric{sim.RunningJobs}, mostDays: 8, bytes: diskMust, terms: true}
+	// lastWeek is small enough for six nodes on a disk that has room for the headline's three.
+	lastWeek = content{name: "last-week", metrics: sim.Metrics, mostDays: 8, bytes: 5 * diskMust}
 )
 
 func (c content) among(others []content) bool {
@@ -66,7 +71,7 @@ func (c content) among(others []content) bool {
 }
 
 func (c content) federation(s Size) sim.Config {
-	cfg := sim.Config{Seed: 1, Machines: s.Machines}
+	cfg := sim.Config{Seed: 1, Machines: s.Machines, Terms: c.terms}
 	for _, metric := range c.metrics {
 		cfg.Streams = append(cfg.Streams, sim.Stream{Metric: metric, Start: (time.Now().UnixMilli()/sim.Day - int64(min(s.Days, c.mostDays))) * sim.Day})
 	}
@@ -143,7 +148,7 @@ func (r *Rig) with(ctx context.Context, contents []content, run func() error) (e
 func (r *Rig) fit(contents []content) (lacking []content, err error) {
 	var begun int64 // by loads that were cut short, and go on
 	all := slices.Clone(contents)
-	for _, c := range []content{fiveMetrics, otherData} {
+	for _, c := range []content{fiveMetrics, otherData, secondTerms, lastWeek} {
 		if !c.among(all) {
 			all = append(all, c)
 		}

@@ -69,11 +69,11 @@ func (r *Record) worstRatio() (worst float64) {
 // second before a fault to five after, or in the whole run if its time is not known.
 func (r *Record) stall() float64 {
 	if r.Fault == "" {
-		return r.waits(0, math.MaxInt64, Light, Saved, AgentLive, AgentLiveAfter).quantile(1)
+		return r.waits(0, math.MaxInt64, Light, Rule, Saved, AgentLive, AgentLiveAfter).quantile(1)
 	}
 	var longest float64
 	for _, at := range append([]time.Duration{r.FaultAt}, r.LaterFaults...) {
-		longest = max(longest, r.waits(at-time.Second, at+5*time.Second, Light, Saved, AgentLiveAfter).quantile(1))
+		longest = max(longest, r.waits(at-time.Second, at+5*time.Second, Light, Rule, Saved, AgentLiveAfter).quantile(1))
 	}
 	return longest
 }

@@ -20,6 +20,7 @@ const (
 	configLabel  = "simulated"
 	configFormat = "seed %d machines %d sites %d gaps %g"
 	gridsWord    = " grids " // follows, if there are several
+	termsWord    = " terms"  // comes last, if machines have second terms
 
 	machinesPerDeclaration = 5000
 )
@@ -37,6 +38,9 @@ func (f *Federation) Signature() string {
 	if f.Grids > 1 {
 		s += gridsWord + strconv.Itoa(f.Grids)
 	}
+	if f.Terms {
+		s += termsWord
+	}
 	return s
 }
 
@@ -45,7 +49,7 @@ func (f *Federation) Declare(ctx context.Context, c *client.Client, sites []*Sit
 	for machines := range slices.Chunk(MachinesOf(sites), machinesPerDeclaration) {
 		d := client.Declaration{Backdate: true}
 		for _, m := range machines {
-			d.Machines = append(d.Machines, f.Declaration(m))
+			d.Machines = append(d.Machines, f.terms(m)...)
 		}
 		if _, err := c.Declare(ctx, d); err != nil {
 			return fmt.Errorf("declaring the simulated machines: %w", err)
@@ -87,6 +91,9 @@ func (f *Federation) Declaration(m *Machine) client.Machine {
 		if !f.NoHolds {
 			stream.Hold = client.Duration(hold)
 		}
+		if period < Period {
+			stream.Interval = client.Duration(Period)
+		}
 		if !math.IsInf(hi, 1) {
 			stream.Max = new(client.Float(hi))
 		}
@@ -104,9 +111,10 @@ func Discover(ctx context.Context, c *client.Client) (*Federation, error) {
 	if err != nil {
 		return nil, err
 	}
-	var cfg Config
 	m := listing.Machines[0]
-	signature, grids, _ := strings.Cut(m.Labels[configLabel], gridsWord)
+	signature, hasTerms := strings.CutSuffix(m.Labels[configLabel], termsWord)
+	signature, grids, _ := strings.Cut(signature, gridsWord)
+	cfg := Config{Terms: hasTerms}
 	if _, err := fmt.Sscanf(signature+" "+cmp.Or(grids, "1"), configFormat+" %d", &cfg.Seed, &cfg.Machines, &cfg.Sites, &cfg.GapsPerWeek, &cfg.Grids); err != nil {
 		return nil, fmt.Errorf("the archive's machine %s is not the simulator's (%w); use another archive", firstMachine, err)
 	}

@@ -52,6 +52,8 @@ type Config struct {
 	GapsPerWeek float64
 	// NoHolds declares the streams without holds, so that a program from before level questions takes them.
 	NoHolds bool
+	// Terms gives nearly every machine a second term, which begins halfway through the first week.
+	Terms bool
 }
 
 // Stream is a metric and the Unix millisecond at which its history begins.
@@ -141,6 +143,9 @@ func New(cfg Config) (*Federation, error) {
 		}
 	}
 	f.spreadLosses()
+	for i := 0; cfg.Terms && i < cfg.Machines; i++ {
+		f.AllMachines[i].Seam = f.AllMachines[i].seamOn(f.Start + Week/2)
+	}
 	return f, nil
 }
 

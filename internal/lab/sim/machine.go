@@ -19,6 +19,8 @@ type Machine struct {
 	Cores int
 	// Start and End are when the machine is added and retired.
 	Start, End int64
+	// Seam, unless it is 0, is when its second term begins.
+	Seam int64
 	// Phase is where in each slot its readings are taken.
 	Phase int64
 	// Jitters tells whether its times stray from the phase.

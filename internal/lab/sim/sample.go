@@ -52,6 +52,10 @@ func (f *Federation) Sample(q client.Query, a *client.Answer, limit int, rng *ra
 	if q.Then != "" && f.NoHolds {
 		return nil, ErrNoHolds
 	}
+	if f.Terms {
+		joined := *a
+		joined.Sources, a = joinTerms(a.Sources), &joined
+	}
 	step := cmp.Or(int64(q.Step), q.To-q.From)
 	buckets := int((q.To - q.From + step - 1) / step)
 	if err := consistent(q, a, buckets); err != nil {

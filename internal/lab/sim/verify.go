@@ -41,8 +41,14 @@ func (f *Federation) Verify(s *Sample, o *Oracle, budget int64) (Verified, error
 	for _, g := range groups {
 		sources = append(sources, g.Sources...)
 	}
-	if len(groups) != s.series || int64(len(sources)) != s.sourceCount {
-		return v, fmt.Errorf("%d sources in %d series, not the simulator's %d in %d (does the archive hold other machines too?)", s.sourceCount, s.series, len(sources), len(groups))
+	terms := len(sources)
+	for _, src := range sources {
+		if src.Seam != 0 {
+			terms++
+		}
+	}
+	if len(groups) != s.series || int64(terms) != s.sourceCount {
+		return v, fmt.Errorf("%d sources in %d series, not the simulator's %d in %d (does the archive hold other machines too?)", s.sourceCount, s.series, terms, len(groups))
 	}
 	if v.Reports, err = s.verifyReports(o, sources); err != nil {
 		return v, err
@@ -99,6 +105,7 @@ func (s *Sample) verifyReports(o *Oracle, sources []Source) (checked int64, err 
 			continue
 		}
 		checked++
+		r.Stored += o.takenInOtherTerm(*src, &r.Report, s.Query.From, s.Query.To) // which has no report, and so claims to be complete
 		census, truth := o.Report(*src, s.Query.From, s.Query.To)
 		if !r.listed { // which claims that the source is complete
 			r.Stored = census.Taken
