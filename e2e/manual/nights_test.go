@@ -112,7 +112,7 @@ func TestRecoveringFromALostCluster(t *testing.T) {
 func TestNightsInABucket(t *testing.T) {
 	server, err := url.Parse(os.Getenv("LACUNA_TEST_S3"))
 	if err != nil || server.Host == "" {
-		t.Skip("this needs an S3 server: run it through .ci/with-s3")
+		t.Skip("runs only with .ci/with-s3")
 	}
 	d := open(t, "backup.md")
 	cfg := objects.S3Config{Endpoint: "http://" + server.Host, AccessKey: server.User.Username()}

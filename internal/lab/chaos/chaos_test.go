@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/check/judge"
 	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
@@ -31,6 +32,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func runSeed(t *testing.T, seed uint64) {
+	fulltest.Need(t)
 	// It is printed now, and not logged, so that it shows even if a node panics.
 	fmt.Printf("replay: go test ./internal/lab/chaos -run TestSeeds -count 5 -seeds 1 -seed %d -episodes %d -without '%s'\n",
 		seed, *episodes, *without)

@@ -32,6 +32,21 @@ var (
 	shrinkFile = flag.String("shrink", "", "a file with a list of actions that fails, to be written shorter to FILE.shrunk")
 )
 
+// repeatable is set by .ci/repeatable.
+var repeatable string
+
+// needRepeatable skips a test whose result depends on the order of goroutines, unless the runtime repeats that order.
+func needRepeatable(t *testing.T) {
+	if repeatable == "" {
+		t.Skip("runs only with .ci/repeatable")
+	}
+}
+
+func keptLists(pattern string) []string {
+	paths, _ := filepath.Glob(pattern)
+	return paths
+}
+
 // list is the lines of a run.
 type list []string
 
@@ -117,6 +132,7 @@ func (o outcome) promise() string {
 func run(t *testing.T, l list) outcome { return runOn(t, l, *schedule) }
 
 func runOn(t *testing.T, l list, schedule uint64) outcome {
+	needRepeatable(t)
 	folder, err := os.MkdirTemp(t.TempDir(), "")
 	file := filepath.Join(folder, "list")
 	if err != nil || os.WriteFile(file, []byte(l.String()), 0o600) != nil {
@@ -130,7 +146,7 @@ func runOn(t *testing.T, l list, schedule uint64) outcome {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, program, "-test.run=^TestPlay$", "-play", file)
-	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", schedule), "TMPDIR=.", "TZ=UTC", "LACUNA_TESTS=full"}
+	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", schedule), "TMPDIR=.", "TZ=UTC"}
 	cmd.Dir = folder // so that paths are the same in every run
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	log, err := cmd.CombinedOutput()

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 )
 
 // One node stays dead to the end. Each shard has two sound replicas, and nobody vouches for a disk.
 func TestShardsComeBackByThemselves(t *testing.T) {
+	fulltest.Need(t)
 	for name, c := range map[string]struct {
 		nodes  int
 		script func(w *world)

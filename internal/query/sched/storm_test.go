@@ -93,7 +93,7 @@ func playStorm(t *testing.T, seed int, cores, disks float64, waits map[string][]
 
 func TestWaitsInAModelOfTheStorm(t *testing.T) {
 	if *stormSeeds == 0 {
-		t.Skip("it takes minutes; give -storms 2 -v")
+		t.Skip("runs only with -storms, and takes minutes")
 	}
 	for _, c := range []struct{ cores, disks float64 }{{0.5, 0}, {0.7, 0}, {0.9, 0}, {0.5, 0.8}, {0.5, 1.1}} {
 		waits := map[string][]time.Duration{}
