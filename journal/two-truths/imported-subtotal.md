@@ -15,3 +15,7 @@ To stop at constant sums of some machines would stop nearly every file of cores 
 **What ends it.** Taking such rows out, or choosing rows with `--where`. A closed list of a site's machines would, and is not built.
 
 `TestOpenAConstantSubtotalPassesForAMachine` shows it.
+
+**A second reader** agrees for one constant subtotal, a total of one machine, and a total of machines that the files lack. The argument does not hold for scattered machines whose figures vary:
+with more rows than machines, at most one subset fits, and a linear solver finds it. On 60 random rows of four to six machines, b6fbb853 took these for machines and called the total complete:
+subtotals of alternate machines (612 for 306), a mean for each rack, a maximum, a total named like the machines, and a constant total beside a constant mean (112 for 48). Each can be noticed.

@@ -14,3 +14,6 @@ process, and we did not build on it. A jump of the clock follows a pause too.
 **What ends it.** B's return. If its process has lasted, A starts again at their first greeting. Otherwise B's progress file shows A up, or B's own start gives A the reading. Do not revert a node while another is down.
 
 **Shown by** `TestOpenAProcessThatIsPutBackBesideADeadPeerAnswersThePast`.
+
+**A second reader** agrees. A's dead connections to B end alike in both histories, and C's stamps are the same. Only the client that had the acknowledgement knows more, and the one that asks may be another.
+A hypervisor's generation id does differ where there is one, so the argument is about what an ordinary process can read.

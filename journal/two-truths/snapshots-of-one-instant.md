@@ -20,3 +20,7 @@ Marking every answer after a reboot as partial would leave nothing complete.
 **What ends it.** Something outside the disks. A producer's receipt stops the nodes if the inventory has changed since T, and agents and relays send again what their spools still have. Restore backups, not snapshots of several nodes.
 
 **Shown by** `snapshots-of-one-instant-serve-the-past`.
+
+**A second reader** agrees. Neither the length of the outage nor a clock tells the two apart, and nothing on a disk can. A live producer could tell more than it does: its receipt has only the inventory's revision,
+and not how far a log had got. But its next reading leaves a gap for what was lost, and until it connects the bytes are the same. What stays wrong for good is a machine whose history was imported after T.
+Five minutes of random kills, reboots, pauses, cuts, wipes and restored folders under load made no sound node a suspect, and none of 2,719 answers was wrong.

@@ -13,3 +13,5 @@ and stop a cluster whose CA key is kept offline. Asking a second node fails with
 **What ends it.** Deleting the removed node's `node.pem`, or `lacuna init --change-ca`, which gives every client new bytes.
 
 **Shown by** `TestKnownIssueOfUntoldClientsThatTrustARemovedKey`.
+
+**A second reader** agrees. Whoever has the key can replay a member's whole side of the exchange, and the client has no other input than its clock. A shorter life for certificates narrows the time, and does not close it.
