@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,6 +58,10 @@ func (h *lateHour) importing(port string, from, to, value int) string {
 	return fmt.Sprint("import ", h.loadFile(port, from, to, value), importLoad, " --through ", h.minute(to))
 }
 
+func withoutLate(all []client.Correction) []client.Correction {
+	return slices.DeleteFunc(all, func(c client.Correction) bool { return c.Kind == wire.Late })
+}
+
 // expectLoad asks some nodes for the site's load in each third of the hour, and for the reasons of its corrections.
 func (h *lateHour) expectLoad(want string, nodes ...int) {
 	h.t.Helper()
@@ -64,7 +69,7 @@ func (h *lateHour) expectLoad(want string, nodes ...int) {
 		a, err := h.clientWith("", i).Query(h.t.Context(), client.Query{Metric: "load", From: h.from, To: h.to, Step: 20 * client.Minute})
 		must(h.t, err)
 		got := fmt.Sprint(a.Series[0].Observed)
-		for _, c := range a.Corrections {
+		for _, c := range withoutLate(a.Corrections) {
 			got += ", " + c.Reason
 		}
 		if got != want || !a.Complete {
@@ -252,7 +257,7 @@ func TestFactsInVoidedTimeAreRefusedButCountAfterAReversal(t *testing.T) {
 			t.Error("a write token reverses")
 		}
 		for c, want := range map[*client.Client]int{own: 1, other: 0} {
-			if list, err := c.Corrections(ctx, "", ""); err != nil || len(list.Corrections) != want {
+			if list, err := c.Corrections(ctx, "", ""); err != nil || len(withoutLate(list.Corrections)) != want {
 				t.Errorf("a site's token lists %v, %v, want %d", list, err, want)
 			}
 		}
@@ -269,7 +274,7 @@ func TestFactsInVoidedTimeAreRefusedButCountAfterAReversal(t *testing.T) {
 			must(t, err)
 			var present client.Evaluation
 			must(t, own.Call(ctx, http.MethodGet, "/v1/now?metric=jobs", nil, nil, &present))
-			if got := fmt.Sprint(a.Series[0].Observed, a.Complete, present.Series[0].Value, len(present.Corrections)); got != want {
+			if got := fmt.Sprint(a.Series[0].Observed, a.Complete, present.Series[0].Value, len(withoutLate(present.Corrections))); got != want {
 				t.Errorf("got %s, want %s", got, want)
 			}
 		}

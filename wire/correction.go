@@ -24,6 +24,8 @@ type Correction struct {
 	By string `json:"by,omitempty"`
 	// Match is that of a void, if it names a site or a label. The void ends at a new term that does not pass it.
 	Match string `json:"match,omitempty"`
+	// Token is the name of the token with which it was made, if any. Answers leave it out.
+	Token string `json:"token,omitempty"`
 }
 
 // CorrectionKind says what a [Correction] means for its span.
@@ -48,10 +50,30 @@ const (
 	Voided CorrectionKind = "void"
 	// Reversed ends the void with the same id.
 	Reversed CorrectionKind = "reversal"
+	// Late time had passed when it was described: by a start, a term, a stream, other limits or another pace. The descriptions of
+	// one change share an id. An answer names all that touch it in one entry; see [JoinLate].
+	Late CorrectionKind = "late"
 	// Figures is only ever what a take-back is of: a stream's limits, outliers, interval, former hold or given-up time. It
 	// keeps an older backup from bringing those back.
 	Figures CorrectionKind = "figures"
 )
+
+// JoinLate returns the entry that names two late descriptions, of which the first may be empty. It has the id and the date
+// of the later one, and covers the time of both.
+func JoinLate(a, b Correction) Correction {
+	if a.Kind == "" {
+		return b
+	}
+	if b.Made > a.Made || b.Made == a.Made && b.ID > a.ID {
+		a.ID, a.Made = b.ID, b.Made
+	}
+	if a.Metric != b.Metric {
+		a.Metric = ""
+	}
+	a.Machine, a.Machines = min(a.Machine, b.Machine), max(a.Machines, b.Machines)
+	a.From, a.To = min(a.From, b.From), max(a.To, b.To)
+	return a
+}
 
 // Correcting returns the declaration that makes some voids or reversals. Those of one machine must be together.
 func Correcting(entries []Correction) Declaration {

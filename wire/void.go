@@ -31,7 +31,8 @@ type Reversal struct {
 	Preview bool   `json:"preview,omitzero"`
 }
 
-// CorrectionList is the reply to those two, and to GET /v1/corrections. It has an entry for each machine.
+// CorrectionList is the reply to those two, and to GET /v1/corrections. It has an entry for each machine. Late
+// descriptions come last, and each has one entry for all its machines, unless it is asked for by its id.
 type CorrectionList struct {
 	Inventory   uint64       `json:"inventory"`
 	Corrections []Correction `json:"corrections"`
@@ -96,6 +97,9 @@ func IsReplacement(metric string) bool {
 func (c Correction) String() string {
 	spell := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339Nano) }
 	text := fmt.Sprintf("correction %s (%s) of ", c.ID, c.Kind)
+	if c.Kind == Late { // it stands for many, whose times say little when they are joined
+		text, c.From, c.To = fmt.Sprintf("correction %s (late description) of ", c.ID), 0, MaxTime
+	}
 	if c.Metric != "" {
 		text += c.Metric + " on "
 	}
@@ -114,13 +118,18 @@ func (c Correction) String() string {
 	return text
 }
 
-// DescribeCorrections returns a note for each of the first few that an answer names, and one for the rest.
+// DescribeCorrections returns a note for each of the first few that an answer names, one for its late descriptions, and one for the rest.
 func DescribeCorrections(named []Correction) (notes []string) {
 	const few = 5
-	for _, c := range named[:min(len(named), few)] {
-		notes = append(notes, "touched by "+c.String())
+	more := false
+	for i, c := range named {
+		if i < few || c.Kind == Late {
+			notes = append(notes, "touched by "+c.String())
+		} else {
+			more = true
+		}
 	}
-	if len(named) > few {
+	if more {
 		notes = append(notes, "touched by more corrections: see lacuna corrections")
 	}
 	return notes

@@ -29,7 +29,7 @@ func TestRecoveringFromALostClusterWithAFile(t *testing.T) {
 	d.importTwoHours("imported", "i1", c.origin)
 	d.step("lacuna machines vouch --yes --url https://new:7700", url...)
 	c.sound()
-	d.says(imported, answer)
+	d.saysAgain(imported, answer)
 	early.allSaved()
 }
 
@@ -48,4 +48,12 @@ func TestVouchingForDaysThatHadExpired(t *testing.T) {
 	d.fails(question, "vouch")
 	d.step("lacuna machines vouch --from TIME --yes", "TIME", "2020-01-01")
 	d.says(question, "3.5")
+}
+
+// saysAgain demands an earlier answer, but for the ids of its corrections: an import that is repeated has another.
+func (d *desk) saysAgain(line, earlier string) {
+	d.Helper()
+	if got := d.run(line); varying.ReplaceAllString(got, "") != varying.ReplaceAllString(earlier, "") {
+		d.Errorf("%s says\n%s\nand has said\n%s", line, got, earlier)
+	}
 }

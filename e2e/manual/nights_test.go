@@ -103,7 +103,7 @@ func TestRecoveringFromALostCluster(t *testing.T) {
 
 	importBoth()
 	d.step("lacuna machines vouch --yes --url https://new:7700", here...)
-	d.says(continued+";"+both, answers)
+	d.saysAgain(continued+";"+both, answers)
 	c.sound()
 	everyNight()
 	d.step("lacuna backups verify /srv/backups/", here...)

@@ -46,10 +46,11 @@ func (s *server) listCorrections(w http.ResponseWriter, r *http.Request) error {
 		err = memory.Grow(r.Context(), entryBytes)
 		return true
 	})
-	if err != nil {
+	late := snapshot.ListLate(machines, id)
+	if err = cmp.Or(err, memory.Grow(r.Context(), int64(len(late))*entryBytes)); err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, wire.CorrectionList{Inventory: snapshot.Version, Corrections: list})
+	return writeJSON(w, http.StatusOK, wire.CorrectionList{Inventory: snapshot.Version, Corrections: append(list, late...)})
 }
 
 func (s *server) void(w http.ResponseWriter, r *http.Request) error {

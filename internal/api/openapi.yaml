@@ -1002,7 +1002,7 @@ components:
       required: [kind, metric, from, to]
       properties:
         id: {type: string, description: "A void has one on all its machines, and its reversal has the same."}
-        kind: {type: string, enum: [retracted, unfounded, given_up, doubted, reset, take_back, void, reversal]}
+        kind: {type: string, enum: [retracted, unfounded, given_up, doubted, reset, take_back, void, reversal, late]}
         of: {type: string, enum: [retracted, given_up, doubted, figures], description: The kind that a take-back cancels.}
         machine: {type: string, description: "In an answer, the first of those that it touches."}
         machines: {type: integer, description: "In an answer, how many it touches."}
@@ -1012,9 +1012,10 @@ components:
         made: {$ref: "#/components/schemas/Time"}
         reason: {type: string}
         by: {type: string, description: "The machine's stream that counts in place of the voided one: `replacement/` and 16 hexadecimal digits."}
+        token: {type: string, description: "The name of the token with which it was made, if any. Answers leave it out."}
     NamedCorrections:
       type: array
-      description: The standing voids and retractions that touch the answer, each once, the voids first.
+      description: The standing voids and retractions that touch the answer, each once, the voids first. A last entry of the kind `late` stands for all late descriptions that touch it, with the id of the latest.
       maxItems: 100
       items: {$ref: "#/components/schemas/Correction"}
     CorrectionList:

@@ -18,20 +18,24 @@ func dated() *Catalog {
 	return s
 }
 
-// declareBy applies a declaration in JSON as the API and the keeper would for an author.
-func declareBy(t *testing.T, s *Catalog, by Author, text string) (*Catalog, error) {
+func parseDeclaration(t *testing.T, text string) (d *wire.Declaration) {
 	t.Helper()
-	var d wire.Declaration
 	if err := json.Unmarshal([]byte(text), &d); err != nil {
 		t.Fatal(err)
 	}
-	draft := s.Draft(now)
+	return d
+}
+
+// declareBy applies a declaration in JSON as the API and the keeper would for an author.
+func declareBy(t *testing.T, s *Catalog, by Author, text string) (*Catalog, error) {
+	t.Helper()
+	d, draft := parseDeclaration(t, text), s.Draft(now)
 	draft.SetAuthor(by)
 	d.Seen = s.Version
-	if err := s.CheckWriterMayBackdate(&d); err != nil && d.Backdate && !by.isAdmin() {
+	if err := s.CheckWriterMayBackdate(d); err != nil && d.Backdate && !by.isAdmin() {
 		return s, err
 	}
-	if err := cmp.Or(Validate(&d), draft.Declare(&d)); err != nil {
+	if err := cmp.Or(Validate(d), draft.Declare(d)); err != nil {
 		return s, err
 	}
 	return s.Apply(draft.Change()), nil

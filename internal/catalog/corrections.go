@@ -24,20 +24,32 @@ type Correction struct {
 	Metric   string
 	model.Span
 	Made int64
-	// Void is the id of a void or its reversal. Only those have the others.
+	// Void is the id of a void, its reversal or a late description. Only the first two have a Reason, a By and a Match.
 	Void, Reason, By, Match string
+	Token                   string
 }
 
 func correctionFrom(in wire.Correction) Correction {
-	c := Correction{Kind: in.Kind, Of: in.Of, Metric: in.Metric, Span: model.Span{From: in.From, To: in.To}, Made: in.Made}
+	c := Correction{Kind: in.Kind, Of: in.Of, Metric: in.Metric, Span: model.Span{From: in.From, To: in.To}, Made: in.Made, Token: in.Token}
 	if isVoidKind(c.Kind) {
 		c.Void, c.Reason, c.By, c.Match = in.ID, in.Reason, in.By, in.Match
+	} else if c.Kind == wire.Late {
+		c.Void = in.ID
 	}
 	return c
 }
 
 func (c *Correction) describe() wire.Correction {
-	return wire.Correction{ID: c.ID(), Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made, Reason: c.Reason, By: c.By, Match: c.Match}
+	return wire.Correction{
+		ID: c.ID(), Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made,
+		Reason: c.Reason, By: c.By, Match: c.Match, Token: c.Token,
+	}
+}
+
+// isCopyOf tells whether two corrections are equal but for their tokens, which the backups of earlier programs lack.
+func (c Correction) isCopyOf(other Correction) bool {
+	c.Token = other.Token
+	return c == other
 }
 
 // ID names the correction among those of its machine.
@@ -52,7 +64,8 @@ func (c Correction) ID() string {
 func compareCorrections(a, b Correction) int {
 	return cmp.Or(cmp.Compare(a.Metric, b.Metric), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Of, b.Of),
 		cmp.Compare(a.From, b.From), cmp.Compare(b.To, a.To), cmp.Compare(b.Made, a.Made),
-		cmp.Compare(a.Void, b.Void), cmp.Compare(a.By, b.By), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Match, b.Match))
+		cmp.Compare(a.Void, b.Void), cmp.Compare(a.By, b.By), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Match, b.Match),
+		cmp.Compare(b.Token, a.Token))
 }
 
 // Corrections returns the list of a machine, which must not be modified.
@@ -87,8 +100,11 @@ func prefixWhile(list []Correction, test func(*Correction) bool) int {
 	return sort.Search(len(list), func(i int) bool { return !test(&list[i]) })
 }
 
-// correct adds a correction to the machine's list.
+// correct adds a correction to the machine's list. One that is made now gets the token of its author.
 func (e *entry) correct(c Correction) {
+	if c.Made != 0 && c.Made == e.made && e.base.cluster.Features >= placement.DatedFeatures {
+		c.Token = e.author.Token
+	}
 	e.added = append(e.added, c)
 }
 
@@ -208,7 +224,7 @@ func withoutTakenBack(all []Correction) []Correction {
 			}
 			for _, rest := range [...]model.Span{{From: c.From, To: back.From}, {From: back.To, To: c.To}} {
 				if !rest.Empty() {
-					next = append(next, Correction{Kind: c.Kind, Metric: c.Metric, Span: rest, Made: c.Made})
+					next = append(next, Correction{Kind: c.Kind, Metric: c.Metric, Span: rest, Made: c.Made, Token: c.Token})
 				}
 			}
 		}
@@ -222,7 +238,7 @@ func withoutTakenBack(all []Correction) []Correction {
 func withoutNeedless(list []Correction) []Correction {
 	slices.SortFunc(list, compareCorrections)
 	var widest Correction
-	return slices.DeleteFunc(slices.Compact(list), func(c Correction) bool {
+	return slices.DeleteFunc(slices.CompactFunc(list, Correction.isCopyOf), func(c Correction) bool {
 		if c.Kind != widest.Kind || c.Of != widest.Of || c.To > widest.To {
 			widest = c
 			return false

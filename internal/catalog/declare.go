@@ -517,5 +517,6 @@ func (e *entry) keepUnchanged() {
 // sameTerm tells whether a copy of a term shows what the original does.
 func sameTerm(m, was *Machine) bool {
 	return m == was || m.End == was.End && m.Since == was.Since && m.Feeder == was.Feeder && m.Identities == was.Identities &&
-		m.Unheard == was.Unheard && slices.Equal(m.Labels, was.Labels) && slices.EqualFunc(m.Streams, was.Streams, sameStream)
+		m.Unheard == was.Unheard && slices.Equal(m.Late, was.Late) &&
+		slices.Equal(m.Labels, was.Labels) && slices.EqualFunc(m.Streams, was.Streams, sameStream)
 }

@@ -83,6 +83,9 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 		d.newMetrics = d.newMetrics[:metrics]
 		return err
 	}
+	if declaration.Restore == nil {
+		d.noteLate(changed)
+	}
 	maps.Copy(d.changed, changed)
 	maps.Copy(d.newSites, sites)
 	d.noteRestore(declaration)

@@ -39,6 +39,7 @@ type Machine struct {
 	Unheard int64  // see [wire.Machine.Unheard]; mostly 0
 
 	Corrections []Correction // those of all its terms, if it is the latest; mostly nil
+	Late        []Correction // the late descriptions of this term; see late.go
 
 	storedAs map[uint32]model.SourceID // by metric, in a term that only [Catalog.Counted] has
 }

@@ -71,7 +71,7 @@ func TestNoIDIsGivenTwice(t *testing.T) {
 	for round := range 12 {
 		s = arrive(t, s, 3, 45, 1+17*round)
 		reset := s.Machine("m0").ID
-		change, err := s.Reset("m0", now, map[model.SourceID]Extent{model.NewSourceID(1, reset): {Ahead: true}})
+		change, err := s.Reset("m0", now, map[model.SourceID]Extent{model.NewSourceID(1, reset): {Ahead: true}}, Author{})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -122,7 +122,7 @@ func TestAResetKeepsWhatATermHasDecided(t *testing.T) {
 			Name: "m", Term: 2, Since: new(int64(now - model.Hour)), Streams: streamA(wire.Stream{Hold: wire.Minute, RequireHold: &require}),
 		})
 		source, _ := s.Machine("m").Source(s.Machine("m").Streams[0].Metric)
-		c, err := s.Reset("m", now, map[model.SourceID]Extent{source.ID: {Kept: model.Floor(now, source.Period), Ahead: true}})
+		c, err := s.Reset("m", now, map[model.SourceID]Extent{source.ID: {Kept: model.Floor(now, source.Period), Ahead: true}}, Author{})
 		if err != nil {
 			t.Fatal(err)
 		}

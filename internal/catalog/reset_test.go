@@ -31,7 +31,7 @@ func TestAResetKeepsWhatIsPlannedAndCanBeDeclaredAgain(t *testing.T) {
 	change, err := s.Reset("m", now, map[model.SourceID]Extent{
 		model.NewSourceID(a, first.ID):    {Kept: *at(-8), Ahead: true, Claims: true},
 		model.NewSourceID(ends, first.ID): {Kept: *at(-4)},
-	})
+	}, Author{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,7 +49,7 @@ func TestAResetKeepsWhatIsPlannedAndCanBeDeclaredAgain(t *testing.T) {
 			t.Errorf("term %d has retracted %v", i+1, terms[i].Retracted)
 		}
 	}
-	if again, err := s.Reset("m", now, nil); again != nil || err != nil {
+	if again, err := s.Reset("m", now, nil, Author{}); again != nil || err != nil {
 		t.Errorf("with nothing ahead, got %+v, %v", again, err)
 	}
 	for _, into := range []*Catalog{s, founded("a", "b", "c")} {
@@ -93,7 +93,7 @@ func TestTheListingAfterAnyResetCanBeDeclared(t *testing.T) {
 				}
 				extents[source.ID] = Extent{Kept: kept, Ahead: ahead && source.End > max(soon, source.Start), Claims: ahead}
 			}
-			change, err := s.Reset("m", now, extents)
+			change, err := s.Reset("m", now, extents, Author{})
 			if err != nil {
 				t.Fatal(err)
 			} else if change == nil {
@@ -117,7 +117,7 @@ func TestTheListingAfterAnyResetCanBeDeclared(t *testing.T) {
 func TestAStreamWhoseSenderHasNotSeenAResetGoesOnAfterIt(t *testing.T) {
 	s := withPast(t, founded("a", "b", "c"))
 	m, seen := s.Machine("m"), s.Version
-	change, err := s.Reset("m", now, map[model.SourceID]Extent{model.NewSourceID(m.Streams[0].Metric, m.ID): {Kept: slots(0, 20).To, Ahead: true}})
+	change, err := s.Reset("m", now, map[model.SourceID]Extent{model.NewSourceID(m.Streams[0].Metric, m.ID): {Kept: slots(0, 20).To, Ahead: true}}, Author{})
 	if err != nil {
 		t.Fatal(err)
 	}

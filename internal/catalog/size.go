@@ -43,13 +43,15 @@ func (s *Catalog) StreamsWithin(bytes int64) int64 {
 
 // size estimates the memory that a term takes at a node, with its entries in the indexes.
 func (m *Machine) size() int64 {
-	const machineBytes, labelBytes, spanBytes, correctionBytes = 304, 64, 16, 120
+	const machineBytes, labelBytes, spanBytes, correctionBytes = 328, 64, 16, 136
 	n := machineBytes + len(m.Name) + len(m.Site) + len(m.Identities) + (streamBytes+streamSlack)*len(m.Streams)
 	for i := range m.Streams {
 		n += spanBytes*m.Streams[i].Corrected.spans() + len(m.Streams[i].Summed) + m.Streams[i].Target.size()
 	}
-	for _, c := range m.Corrections {
-		n += correctionBytes + len(c.Metric) + len(c.Void) + len(c.Reason) + len(c.By) + len(c.Match)
+	for _, list := range [...][]Correction{m.Corrections, m.Late} {
+		for _, c := range list {
+			n += correctionBytes + len(c.Metric) + len(c.Void) + len(c.Reason) + len(c.By) + len(c.Match) + len(c.Token)
+		}
 	}
 	for _, l := range m.Labels {
 		n += labelBytes + len(l.Name) + len(l.Value)

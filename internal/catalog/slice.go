@@ -39,6 +39,7 @@ type Slice struct {
 	byMetric     atomic.Pointer[[]*metricSources] // in the order of metrics
 
 	corrected       correctedMachines
+	late            lateIndex
 	targetsByMetric atomic.Pointer[[]metricTargets] // the newest first
 }
 

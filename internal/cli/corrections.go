@@ -38,10 +38,14 @@ func (c *correctionsListCmd) Run(ctx context.Context, console *Console) error {
 	case c.Format == formatJSON:
 		return writeJSON(console.Out, list)
 	}
-	s := newSheet(console.Out, c.Format, "id", "kind", "machine", "metric", "from", "to", "made", "reason")
+	s := newSheet(console.Out, c.Format, "id", "kind", "machine", "metric", "from", "to", "made", "reason", "token")
 	for _, entry := range list.Corrections {
-		s.row(entry.ID, string(entry.Kind), s.text(entry.Machine), s.text(entry.Metric),
-			s.edge(entry.From), s.edge(entry.To), s.edge(entry.Made), s.text(entry.Reason))
+		machine := s.text(entry.Machine)
+		if entry.Machines > 1 {
+			machine += fmt.Sprintf(" and %d more", entry.Machines-1)
+		}
+		s.row(entry.ID, string(entry.Kind), machine, s.text(entry.Metric),
+			s.edge(entry.From), s.edge(entry.To), s.edge(entry.Made), s.text(entry.Reason), s.text(entry.Token))
 	}
 	return s.flush()
 }

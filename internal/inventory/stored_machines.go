@@ -30,7 +30,7 @@ type storedMachine struct {
 	Feeder                string
 	Unheard               int64
 	Amended               uint64
-	Corrections           []storedCorrection
+	Corrections, Late     []storedCorrection
 }
 
 type storedCorrection struct {
@@ -38,17 +38,20 @@ type storedCorrection struct {
 	Metric           string
 	From, To, Made   int64
 	Void, Reason, By string
-	Match            string
+	Match, Token     string
 }
 
 func storeCorrection(c catalog.Correction) storedCorrection {
-	return storedCorrection{Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made, Void: c.Void, Reason: c.Reason, By: c.By, Match: c.Match}
+	return storedCorrection{
+		Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made,
+		Void: c.Void, Reason: c.Reason, By: c.By, Match: c.Match, Token: c.Token,
+	}
 }
 
 func (c storedCorrection) load() catalog.Correction {
 	return catalog.Correction{
 		Kind: c.Kind, Of: c.Of, Metric: c.Metric, Span: model.Span{From: c.From, To: c.To}, Made: c.Made,
-		Void: c.Void, Reason: c.Reason, By: c.By, Match: c.Match,
+		Void: c.Void, Reason: c.Reason, By: c.By, Match: c.Match, Token: c.Token,
 	}
 }
 
@@ -62,7 +65,7 @@ func storeMachines(machines []*catalog.Machine) storedMachines {
 			Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End,
 			TermsBefore: m.TermsBefore, Since: m.Since, Identities: m.Identities, Feeder: m.Feeder, Amended: m.Amended,
 			Site: sites.of(m.Site), Labels: labels.of(m.Labels), Streams: streams.of(m.Streams),
-			Corrections: each(m.Corrections, storeCorrection), Unheard: m.Unheard,
+			Corrections: each(m.Corrections, storeCorrection), Late: each(m.Late, storeCorrection), Unheard: m.Unheard,
 		}
 		if int(out.Site) == len(all.Sites) {
 			all.Sites = append(all.Sites, m.Site)
@@ -92,7 +95,7 @@ func (all *storedMachines) load() ([]*catalog.Machine, error) {
 			Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End,
 			TermsBefore: m.TermsBefore, Since: m.Since, Identities: m.Identities, Feeder: m.Feeder, Amended: m.Amended,
 			Site: all.Sites[m.Site], Labels: labels[m.Labels], Streams: streams[m.Streams],
-			Corrections: each(m.Corrections, storedCorrection.load), Unheard: m.Unheard,
+			Corrections: each(m.Corrections, storedCorrection.load), Late: each(m.Late, storedCorrection.load), Unheard: m.Unheard,
 		})
 	}
 	return machines, nil

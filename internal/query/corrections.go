@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -20,11 +21,12 @@ type asStored struct{}
 // AsStored returns a context whose questions pay no heed to voids. It is not for expressions.
 func AsStored(ctx context.Context) context.Context { return context.WithValue(ctx, asStored{}, true) }
 
-// touching returns the corrections that touch a selection, for each machine that the asker may see.
+// touching returns the corrections that touch a selection, for each machine that the asker may see. Late descriptions
+// come last, in one entry.
 func (e *Service) touching(
 	ctx context.Context, asker string, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot,
 ) (found []wire.Correction, _ error) {
-	if !snapshot.HasCorrections() || ctx.Value(asStored{}) != nil {
+	if snapshot.Features < placement.ToldFeatures || ctx.Value(asStored{}) != nil {
 		return nil, nil
 	}
 	visible, err := limitToSites(ctx, matchers)
@@ -36,7 +38,11 @@ func (e *Service) touching(
 		names = Named(s.Metric)
 	}
 	find := func() error {
-		found = snapshot.Touching(names, visible, model.Span{From: s.From, To: s.To})
+		span := model.Span{From: s.From, To: s.To}
+		found = snapshot.Touching(names, visible, span)
+		if late, touches := snapshot.LateAmong(names, visible, span); touches {
+			found = append(found, late)
+		}
 		return nil
 	}
 	if visible.Costly() || names.Costly() {
@@ -61,16 +67,23 @@ func (e *Service) checkAllVoided(
 	return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch, "every source that matches is voided, as by %v", nameOnce(found)[0])
 }
 
-// nameOnce joins the entries of each correction, as answers name them: the voids first, and then the latest.
+// nameOnce joins the entries of each correction, as answers name them: the voids first, then the latest, and last all late
+// descriptions in one.
 func nameOnce(entries []wire.Correction) []wire.Correction {
 	if len(entries) == 0 {
 		return nil
 	}
 	byID, seen := map[string]wire.Correction{}, map[[2]string]bool{}
+	var late wire.Correction
 	for _, c := range entries {
+		if c.Kind == wire.Late {
+			late = wire.JoinLate(late, c)
+			continue
+		}
 		all, known := byID[c.ID]
 		if !known {
 			all = c
+			all.Token = ""
 		}
 		if key := [2]string{c.ID, c.Machine}; !seen[key] {
 			all.Machines, seen[key] = all.Machines+1, true
@@ -82,5 +95,8 @@ func nameOnce(entries []wire.Correction) []wire.Correction {
 	named := slices.SortedFunc(maps.Values(byID), func(a, b wire.Correction) int {
 		return cmp.Or(rank[a.Kind]-rank[b.Kind], cmp.Compare(b.Made, a.Made), cmp.Compare(a.ID, b.ID))
 	})
-	return named[:min(len(named), wire.MaxNamedCorrections)]
+	if late.Kind == "" {
+		return named[:min(len(named), wire.MaxNamedCorrections)]
+	}
+	return append(named[:min(len(named), wire.MaxNamedCorrections-1)], late)
 }

@@ -214,7 +214,7 @@ def corrections(listing: Document, tz: str | None) -> pd.DataFrame:
         return _times((c[name] if 0 < c.get(name, 0) < latest else None for c in entries), tz)
 
     span = {"start": times("from"), "end": times("to"), "made": times("made")}
-    columns = {**texts("id", "kind", "machine", "metric"), **span, **texts("reason")}
+    columns = {**texts("id", "kind", "machine", "metric"), **span, **texts("reason", "token")}
     return _frame(columns, {"inventory": listing["inventory"]})
 
 

@@ -107,7 +107,7 @@ class ClientTest(unittest.TestCase):
         made = paris.void(AYR, "a drill", metric="jobs", start=START + timedelta(minutes=20))
         self.assert_column(made, "end", [None])
         self.assert_column(first_hour(), "stored", [1])
-        self.assertEqual([c["reason"] for c in first_hour().attrs["corrections"]], ["a drill"])
+        self.assertEqual([c.get("reason") for c in first_hour().attrs["corrections"]], ["a drill", None])
         paris.reverse(made["id"][0])
         self.assert_column(first_hour(), "stored", [3])
         self.assert_column(paris.corrections(id=made["id"][0]), "kind", ["void", "reversal"])

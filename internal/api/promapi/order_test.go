@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -110,6 +111,8 @@ func startWithTokens(t *testing.T) (views []*archive) {
 	return views
 }
 
+var correctionID = regexp.MustCompile(`correction [0-9a-f]{16}`)
+
 // Archives with the same facts are asked the same things by three tokens, each in an order of its own.
 func TestNoReplyDependsOnWhatWasAskedBefore(t *testing.T) {
 	t.Parallel()
@@ -135,6 +138,7 @@ func TestNoReplyDependsOnWhatWasAskedBefore(t *testing.T) {
 			if status != http.StatusOK && status != http.StatusUnprocessableEntity && (token == 0 || status != http.StatusForbidden) {
 				t.Fatalf("%v gives token %d the status %d: %s", request, token, status, body)
 			}
+			body = correctionID.ReplaceAllString(body, "") // each archive has its own
 			if want, asked := first[i]; asked && body != want {
 				t.Fatalf("%v gives token %d %.500s, and in another order %.500s", request, token, body, want)
 			}

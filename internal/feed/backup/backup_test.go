@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const slots = 40
@@ -56,11 +58,16 @@ func fill(t *testing.T, c *client.Client, machines int) {
 
 func expectEqual(t *testing.T, got, want *client.Client) {
 	t.Helper()
+	expectEqualAs(t, got, want, func(m client.Machine) client.Machine { return m })
+}
+
+func expectEqualAs(t *testing.T, got, want *client.Client, as func(client.Machine) client.Machine) {
+	t.Helper()
 	waittest.Eventually(t, "equal inventories, with their broken limits", func() bool {
 		a, errA := got.Machines(t.Context(), "")
 		b, errB := want.Machines(t.Context(), "")
 		check(t, errors.Join(errA, errB))
-		return reflect.DeepEqual(a.Machines, b.Machines)
+		return slices.EqualFunc(a.Machines, b.Machines, func(a, b client.Machine) bool { return reflect.DeepEqual(as(a), as(b)) })
 	})
 	expectSameFacts(t, got, want)
 }
@@ -125,7 +132,21 @@ func TestFormat1(t *testing.T) {
 	fill(t, want, 6)
 	_, err := Restore(t.Context(), got, bytes.NewReader(sample(t)), quietly)
 	check(t, err)
-	expectEqual(t, got, want)
+	expectEqualButForLate(t, got, want)
+}
+
+// expectEqualButForLate is expectEqual for an archive that a sample has been restored into. Samples record no late descriptions.
+func expectEqualButForLate(t *testing.T, got, want *client.Client) {
+	t.Helper()
+	expectEqualAs(t, got, want, withoutLate)
+}
+
+func withoutLate(m client.Machine) client.Machine {
+	m.Corrections = slices.DeleteFunc(m.Corrections, func(c client.Correction) bool { return c.Kind == wire.Late })
+	if len(m.Corrections) == 0 {
+		m.Corrections = nil
+	}
+	return m
 }
 
 func TestRivalFactsAreReported(t *testing.T) {

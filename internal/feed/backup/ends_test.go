@@ -43,6 +43,6 @@ func TestSourcesThatEndDuringABackupKeepTheirEnds(t *testing.T) {
 		if got := restore(t, fresh, backup); totals.Sources != 2*18 || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
-		expectEqual(t, fresh, old)
+		expectEqualButForLate(t, fresh, old)
 	}
 }

@@ -362,6 +362,8 @@ func TestShelfFormat1(t *testing.T) {
 		check(t, err)
 		night, err := all.Pick("")
 		check(t, err)
-		inMemory(t).restoreNight(sample, night).expectState(0, s.state(0))
+		want := s.state(0)
+		want["n1 1"] = withoutLate(want["n1 1"].(client.Machine))
+		inMemory(t).restoreNight(sample, night).expectState(0, want)
 	})
 }

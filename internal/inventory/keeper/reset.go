@@ -80,7 +80,7 @@ func (l *leader) judgeReset(s *inventory.Snapshot, r request) (*inventory.Change
 		if extents, failure = l.cfg.Extents(ctx, s, s.Unended(name, now), now); failure != nil {
 			return nil, failure
 		}
-		reset, err := s.Reset(name, now, extents)
+		reset, err := s.Reset(name, now, extents, r.By.author(s))
 		return s.With(reset), err
 	})
 	if failure != nil {

@@ -127,7 +127,7 @@ export function group(labels, only = "all machines") {
 export function confinement({ sites, corrections = [] }) {
   const notes = sites ? [`Your token reads only these sites: ${sites.join(", ")}.`] : [];
   for (const { id, kind, machine, machines, reason, by } of corrections.slice(0, 3)) {
-    const what = by ? "Replaced" : kind === "void" ? "Voided" : "Retracted";
+    const what = by ? "Replaced" : kind === "void" ? "Voided" : kind === "late" ? "Described late" : "Retracted";
     const others = machines > 1 ? ` and ${count(machines - 1)} more` : "";
     notes.push(`${what} by correction ${id}: some time of ${machine}${others}${reason ? ` (${reason})` : ""}.`);
   }

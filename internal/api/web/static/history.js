@@ -115,7 +115,7 @@ export async function askHistory(view, signal) {
   if (answers.every(isEmpty)) {
     const totals =
       `There is no reading ${spell(view)}, and none is missing. ` +
-      (answers.some((a) => a.corrections?.length)
+      (answers.some((a) => a.corrections?.some((c) => c.kind !== "late"))
         ? "A correction touches the range."
         : "The range is before any data, or every machine was off or retired.");
     return { tone: "", verdict: "No data", totals, notes };
