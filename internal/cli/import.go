@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -41,7 +42,7 @@ type importCmd struct {
 	AcceptPace    bool            `help:"Go by the pace that the rows show, also for a new source. Rows that were lost evenly then pass for complete."`
 	Resolution    client.Duration `placeholder:"DURATION" help:"The least time between two readings, also in files still to come (default: a second, or less if the rows need it)."`
 	Date          string          `placeholder:"FIRST..LAST" help:"The days of the first and the last row, such as 2024-01-30..2024-01-31, if the rows have only times of day."`
-	Timezone      string          `env:"LACUNA_TIMEZONE" placeholder:"ZONE" help:"The zone of times that have no offset, such as UTC or Europe/London. They need one, unless their heading gives it."`
+	Timezone      string          `placeholder:"ZONE" help:"The zone of times that have no offset, such as UTC or Europe/London. They need one, unless their heading gives it. Under a plain heading, $LACUNA_TIMEZONE will do."`
 	Through       string          `placeholder:"TIME" help:"The files are whole up to this time, in --timezone unless it has an offset. Without it, the time after a machine's last row is unknown."`
 	SkipExpired   bool            `help:"Leave out the rows that are older than the archive keeps."`
 	Separator     string          `enum:",comma,semicolon,tab,bar,space" default:"" placeholder:"comma|semicolon|tab|bar|space" help:"What parts the columns, if the file does not tell."`
@@ -97,7 +98,7 @@ func (c *importCmd) Run(ctx context.Context, console *Console, command *kong.Con
 		Min: limits.Min, Max: limits.Max, Interval: c.Period, Resolution: c.Resolution,
 		IgnoredColumns: c.IgnoreColumn, AcceptPace: c.AcceptPace, Date: first, LastDate: last, Naming: told, ShortRows: c.ShortRows,
 		Through: through, SkipExpired: c.SkipExpired, Separator: c.Separator,
-		Zone: zone, DateOrder: c.DateOrder, Decimal: c.Decimal, OnConflict: c.OnConflict, Progress: bar.begin,
+		Zone: zone, IsUsualZone: zone != nil && c.Timezone == "", DateOrder: c.DateOrder, Decimal: c.Decimal, OnConflict: c.OnConflict, Progress: bar.begin,
 		Replace: c.Replace, Reason: cmp.Or(strings.TrimSpace(c.Reason), "replaced by an import"),
 	})
 	bar.end()
@@ -120,9 +121,9 @@ func (c *importCmd) Run(ctx context.Context, console *Console, command *kong.Con
 
 // zoneAndThrough reads --timezone and --through. The zone is nil if none is given.
 func (c *importCmd) zoneAndThrough() (zone *time.Location, through int64, err error) {
-	if c.Timezone != "" {
-		if zone, err = time.LoadLocation(c.Timezone); err != nil {
-			return nil, 0, fmt.Errorf("--timezone: %w: give a name such as UTC, Local or America/New_York", err)
+	if name := cmp.Or(c.Timezone, os.Getenv("LACUNA_TIMEZONE")); name != "" {
+		if zone, err = time.LoadLocation(name); err != nil {
+			return nil, 0, fmt.Errorf("--timezone or LACUNA_TIMEZONE: %w: give a name such as UTC, Local or America/New_York", err)
 		}
 	}
 	if c.Through == "" {

@@ -19,3 +19,7 @@ To stop at constant sums of some machines would stop nearly every file of cores 
 **A second reader** agrees for one constant subtotal, a total of one machine, and a total of machines that the files lack. The argument does not hold for scattered machines whose figures vary:
 with more rows than machines, at most one subset fits, and a linear solver finds it. On 60 random rows of four to six machines, b6fbb853 took these for machines and called the total complete:
 subtotals of alternate machines (612 for 306), a mean for each rack, a maximum, a total named like the machines, and a constant total beside a constant mean (112 for 48). Each can be noticed.
+
+**After the second reading.** The claim about scattered groups was wrong where the rows outnumber the machines: a least-squares fit then names the group, and the import stops.
+It also stops at the greatest or least of the others, at a total that is named like a machine, and at a constant sum of all machines that are named alike.
+The fit takes 64 times, so it covers 56 machines. With more machines and far more rows the bytes could still tell, so that part is open, and no case of two truths.

@@ -12,11 +12,11 @@ import (
 // Figures may only stop an import: they never drop a row, and never overrule a name.
 
 const (
-	// timesCompared is how many times are, spread over the files.
-	timesCompared = 32
+	// timesCompared is how many times are compared, spread over the files.
+	timesCompared = 64
 	// valuesNeeded is how many different values must agree with a subtotal or a mean. Fewer often do by chance.
 	valuesNeeded = 3
-	// valuesNeededApart is that for a subtotal that does not stand next to its group. There are far more such groups to try.
+	// valuesNeededApart is that count for a subtotal that does not stand next to its group. There are far more such groups to try.
 	valuesNeededApart = 5
 	// groupReach bounds the work. Among more machines than this, a subtotal is looked for only next to its group.
 	groupReach = 256
@@ -43,14 +43,12 @@ func (in *input) confirmMachines(o *Options, rows *sorter) error {
 	for _, shape := range f.shapes {
 		alike[shape]++
 	}
+	usual := slices.MaxFunc(f.shapes, func(a, b string) int { return cmp.Compare(alike[a], alike[b]) })
 	for i, one := range rows.series {
 		given := in.names.given[one.machine]
-		if _, isStated := o.Naming.Name(given); isStated || alike[f.shapes[i]] > len(f.shapes)-2 {
-			continue
-		}
-		if alike[f.shapes[i]] == 1 && (f.isTotal(i) || f.isMean(i)) || f.isSubtotal(i) {
+		if _, isStated := o.Naming.Name(given); !isStated && f.isDerived(i, alike, usual) {
 			told := given + "=" + one.machine
-			return ask("%.60q may be a machine or a total, since its values are the sums or the means of other machines': "+
+			return ask("%.60q may be a machine or a total, since its values are the sums, means or extremes of other machines': "+
 				"take its rows out, or if it is a machine give --machine-name %q", given, told).
 				answer(strconv.Quote(given)+" is a machine", "--machine-name", told)
 		}
@@ -88,8 +86,29 @@ func sampleFigures(rows *sorter) (*figures, error) {
 	return f, err
 }
 
-// isTotal tells whether machine i has the sums of all others.
-func (f *figures) isTotal(i int) bool { return f.sumsAgreeing(i, f.unitOf(i), 0, len(f.values)) > 0 }
+// isDerived tells whether machine i has figures that follow from those of others. alike counts the machines of each shape,
+// and usual is the commonest shape. A machine that is named like the rest needs the most evidence.
+func (f *figures) isDerived(i int, alike map[string]int, usual string) bool {
+	count, ofItsShape := len(f.shapes), alike[f.shapes[i]]
+	asTotal := f.sumsAgreeing(i, f.unitOf(i), 0, count)
+	switch {
+	case count > 3 && asTotal >= valuesNeededApart:
+		return true
+	case ofItsShape > count-2:
+		return false
+	case ofItsShape == 1 && (asTotal > 0 || f.isMean(i)) || f.isSubtotal(i):
+		return true
+	case ofItsShape > 1 && f.shapes[i] == usual || alike[usual] == 1 && count > groupReach:
+		return false
+	}
+	var members []int // the machines of the usual shape or, if no two are named alike, all others
+	for m, shape := range f.shapes {
+		if m != i && (shape == usual || alike[usual] == 1) {
+			members = append(members, m)
+		}
+	}
+	return ofItsShape == 1 && f.agreesWith(i, members, sumOf) > 0 || f.isExtreme(i, members) || f.isOfScattered(i, members)
+}
 
 // isSubtotal tells whether machine i has the sums of some machines in a row, none of which is named like it.
 func (f *figures) isSubtotal(i int) bool {
@@ -142,7 +161,8 @@ func (f *figures) agreeing(i int, fits func(k int, v float64) bool, tells func(k
 		if math.IsNaN(v) {
 			continue
 		}
-		if compared, fitted[k] = compared+1, fits(k, v); !fitted[k] {
+		compared, fitted[k] = compared+1, fits(k, v)
+		if !fitted[k] {
 			misses++
 		}
 		if misses > timesCompared/8 {

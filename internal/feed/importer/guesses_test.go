@@ -3,8 +3,12 @@ package importer
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 )
@@ -117,9 +121,62 @@ func TestADecimalCommaBetweenSpacesPartsNoColumns(t *testing.T) {
 		expectQuestion(t, top+rows, Options{}, "--separator space")
 		expectRows(t, top+rows, Options{Separator: "space"}, "m 2024-01-31T14:30:00Z -18.1; m 2024-01-31T14:35:00Z -18.2")
 	}
+	expectQuestion(t, "2024-01-31 14:30:00 -08,1\n", Options{}, "--separator space")
 	expectQuestion(t, "2024-01-31 14:30:00,123 456\n", Options{}, "--separator space")
 	const offsets = "2024-01-31 04:30:00 -10,1\n2024-01-31 04:35:00 -10,2\n"
 	expectRows(t, offsets, Options{Separator: "comma"}, oneAndTwo)
 	expectRows(t, "time,v\n"+offsets, Options{}, oneAndTwo)
 	expectRows(t, "2024-01-31 15:30:00 +0100,1\n2024-01-31 15:35:00 +0100,2\n", Options{}, oneAndTwo)
+}
+
+func TestFiguresOfAScatteredGroupStopTheImport(t *testing.T) {
+	byHost := Options{MachineColumns: []string{"host"}}
+	file := func(names string, derive func(v []float64) float64) string {
+		rng, text := rand.New(rand.NewPCG(1, 2)), "time,host,v\n"
+		for k := range 40 {
+			var values []float64
+			for range len(strings.Fields(names)) - 1 {
+				values = append(values, float64(rng.IntN(9999))/100)
+			}
+			for i, v := range append(values, derive(values)) {
+				text += fmt.Sprintf("%d,%s,%.3f\n", begin+k*interval, strings.Fields(names)[i], v)
+			}
+		}
+		return text
+	}
+	for _, names := range []string{"wn1 wn2 wn3 wn4 wn5 nord", "ada bob cyd dot eve nord"} {
+		for _, derive := range []func([]float64) float64{
+			func(v []float64) float64 { return v[0] + v[2] + v[4] },
+			func(v []float64) float64 { return (v[1] + v[3]) / 2 },
+			slices.Max[[]float64], slices.Min[[]float64],
+		} {
+			expectQuestion(t, file(names, derive), byHost, "--machine-name nord=nord")
+		}
+		for _, other := range []func([]float64) float64{
+			func(v []float64) float64 { return v[1] },
+			func(v []float64) float64 { return math.Mod(7*v[1]*v[2], 100) },
+		} {
+			if _, err := readText(t, file(names, other), byHost); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	expectQuestion(t, file("wn1 wn2 wn3 wn99", sumOf), byHost, "--machine-name wn99=wn99")
+	expectQuestion(t, machinesWith("wn1 wn2 wn3 totale media", func(int) []float64 { return []float64{8, 16, 24, 48, 16} }), byHost, "--machine-name totale=totale")
+	ramps := machinesWith("ada bob cyd dot", func(k int) []float64 {
+		return []float64{float64(k), float64(k + 100), float64(k + 200), float64(k + 300)}
+	})
+	if _, err := readText(t, ramps, byHost); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheUsualZoneServesOnlyPlainHeadings(t *testing.T) {
+	const rows = ",v\n2024-01-31 14:30,1\n2024-01-31 14:35,2\n"
+	usual := Options{Zone: time.UTC, IsUsualZone: true}
+	expectRows(t, "Time"+rows, usual, oneAndTwo)
+	expectRows(t, "Time (UTC+1)"+strings.ReplaceAll(rows, " 14:", " 15:"), usual, oneAndTwo)
+	for _, heading := range []string{"Time (Berlin)", "Local time", "(PDH-CSV 4.0) (W. Europe Standard Time)(-60)"} {
+		expectQuestion(t, heading+rows, usual, "--timezone UTC")
+	}
 }

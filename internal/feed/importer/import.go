@@ -57,6 +57,8 @@ type Options struct {
 	ShortRows string
 	// Zone applies to times that name none. If it is nil, such times stop the import.
 	Zone *time.Location
+	// IsUsualZone says that Zone was not given for these files, so that it applies only under a plain heading.
+	IsUsualZone bool
 	// Through is the time up to which the files are whole. If it is zero, they say nothing of the time after a machine's last row.
 	Through int64
 	// SkipExpired leaves out the rows that are older than the archive keeps, which otherwise stop the import.

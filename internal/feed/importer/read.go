@@ -154,7 +154,7 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 		return splitErr
 	}
 	if f.times.lacksZone {
-		_ = f.postpone(askZone())
+		_ = f.postpone(askZone(f.IsUsualZone))
 	}
 	if err := cmp.Or(f.postpone(f.table.cutOff), f.postpone(f.days.confirm(f.Options))); err != nil {
 		return err
@@ -228,6 +228,10 @@ func (f *fileReader) add(c fields) (err error) {
 func (f *fileReader) follow(l *layout) {
 	f.under, f.lastTimeText = l, ""
 	f.times.headed, f.times.checkedHour = l.zone, 0
+	f.times.zone = f.Zone
+	if f.IsUsualZone && l.zone.text != "" {
+		f.times.zone = noZone
+	}
 	f.times.takesOffsets = len(l.times) > 1 && headsZone(field(l.header, l.times[len(l.times)-1]))
 	if l.metric >= 0 {
 		f.input.metricColumn = l.header[l.metric]

@@ -10,8 +10,8 @@ import (
 var separators = map[string]rune{"comma": ',', "semicolon": ';', "tab": '\t', "bar": '|', "space": ' '}
 
 var (
-	// commaInNumber begins a number that has a comma in it. An offset such as +0100 is no number.
-	commaInNumber = regexp.MustCompile(`^[-+−]?(0|[1-9][\d.]*),\d`)
+	// commaInNumber begins a number that has a comma in it. An offset such as +0100 is no number, but -08 may be.
+	commaInNumber = regexp.MustCompile(`^[-+−]?(0\d?|[1-9][\d.]*),\d`)
 	commaInClock  = regexp.MustCompile(`\d:\d\d:\d\d,\d+$`)
 )
 
@@ -20,7 +20,8 @@ func chooseSeparator(top string, o *Options) (separator rune, lines []line, err 
 	if stated, ok := separators[o.Separator]; ok {
 		return stated, splitLines(top, stated), nil
 	}
-	if separator, lines = findSeparator(top); separator != ',' || hasHeaderWithCommas(lines) {
+	separator, lines = findSeparator(top)
+	if separator != ',' || hasHeaderWithCommas(lines) {
 		return separator, lines, nil
 	}
 	for _, l := range splitLines(top, ' ') {

@@ -161,7 +161,8 @@ type tidied struct {
 func (r *tidied) Read(b []byte) (n int, err error) {
 	for n < len(b) && (len(r.line) > 0 || r.err == nil) {
 		if len(r.line) == 0 {
-			if r.line, r.err = r.text.ReadSlice('\n'); errors.Is(r.err, bufio.ErrBufferFull) {
+			r.line, r.err = r.text.ReadSlice('\n')
+			if errors.Is(r.err, bufio.ErrBufferFull) {
 				r.err = nil
 			}
 			r.line = bytes.TrimPrefix(r.line, []byte("\ufeff"))

@@ -88,8 +88,12 @@ func (l *layout) noteZone(names []string) {
 	l.zone = cmp.Or(found, l.zone)
 }
 
-func askZone() error {
-	return ask("the times have no zone: give --timezone or set LACUNA_TIMEZONE, with UTC or a place such as Europe/Berlin").
+func askZone(hasUsualZone bool) error {
+	lack := "the times have no zone: give --timezone or set LACUNA_TIMEZONE"
+	if hasUsualZone {
+		lack = "the heading of the times may name a zone, so LACUNA_TIMEZONE does not apply: give --timezone"
+	}
+	return ask("%s, with UTC or a place such as Europe/Berlin", lack).
 		answer("the times are in UTC", "--timezone", "UTC").answer("the times are in this computer's zone", "--timezone", "Local")
 }
 
