@@ -58,7 +58,7 @@ func anchors(page string) (names []string) {
 }
 
 func TestPagesLinkToFilesAndHeadingsThatExist(t *testing.T) {
-	pages := texts(t, `\.md$`, "README.md", "CHANGELOG.md", "docs", "journal")
+	pages := texts(t, `\.md$`, "README.md", "CHANGELOG.md", "UPGRADING.md", "docs", "journal")
 	for path, text := range pages {
 		for _, found := range link.FindAllStringSubmatch(code.ReplaceAllString(text, ""), -1) {
 			file, anchor, _ := strings.Cut(found[1], "#")
