@@ -18,45 +18,41 @@ import (
 // root lists the commands.
 type root struct {
 	// Asking.
-	Query        queryCmd        `cmd:"" help:"Ask for figures, with bounds where readings are missing."`
-	Now          nowCmd          `cmd:"" help:"Show the state now: the newest instant that has settled, with its bounds and age."`
-	Eval         evalCmd         `cmd:"" help:"Evaluate a PromQL expression, with bounds."`
-	Readings     readingsCmd     `cmd:"" help:"Print the stored readings."`
-	Holes        holesCmd        `cmd:"" help:"List the gaps and unknown tails."`
-	Availability availabilityCmd `cmd:"" help:"Report the shares of time that machines were reporting, off, lost and unknown."`
-	Machines     machinesCmd     `cmd:"" help:"List, declare and retire machines."`
-	Corrections  correctionsCmd  `cmd:"" help:"List the corrections of the past, and reverse voids."`
-	Status       statusCmd       `cmd:"" help:"Show the nodes, and any shard that is short of a copy."`
+	Query        queryCmd        `cmd:"" group:"Ask:" help:"Ask for figures, with bounds where readings are missing."`
+	Now          nowCmd          `cmd:"" group:"Ask:" help:"Show the state now: the newest instant that has settled, with its bounds and age."`
+	Eval         evalCmd         `cmd:"" group:"Ask:" help:"Evaluate a PromQL expression, with bounds."`
+	Readings     readingsCmd     `cmd:"" group:"Ask:" help:"Print the stored readings."`
+	Holes        holesCmd        `cmd:"" group:"Ask:" help:"List the gaps and unknown tails."`
+	Availability availabilityCmd `cmd:"" group:"Ask:" help:"Report the shares of time that machines were reporting, off, lost and unknown."`
 
-	// Keeping a copy.
-	Backup  backupCmd  `cmd:"" help:"Copy a running archive into a file, or add what has changed to a folder or a bucket."`
-	Restore restoreCmd `cmd:"" help:"Load a backup into an archive of any size."`
-	Backups backupsCmd `cmd:"" help:"List, verify and prune the nightly backups in a folder or a bucket."`
+	Agent  agentCmd  `cmd:"" group:"Collect:" help:"Publish this machine's readings, through a spool on disk."`
+	Relay  relayCmd  `cmd:"" group:"Collect:" help:"Scrape a site's exporters or take its Prometheus remote write, and pass that on."`
+	Import importCmd `cmd:"" group:"Collect:" help:"Load history from CSV files."`
+	Copy   copyCmd   `cmd:"" group:"Collect:" help:"Copy history from a Prometheus or a VictoriaMetrics, under the relay's names."`
 
-	// Running an archive.
-	Up        upCmd        `cmd:"" help:"Run a cluster on this machine, one process a node."`
-	Serve     serveCmd     `cmd:"" help:"Run one node."`
-	Init      initCmd      `cmd:"" help:"Make a cluster's credentials."`
-	Token     tokenCmd     `cmd:"" help:"Create, list and revoke tokens."`
-	Top       topCmd       `cmd:"" help:"Show who asks how much, by token and user, and the slow questions."`
-	Node      nodeCmd      `cmd:"" help:"List, drain and remove nodes."`
-	Spread    spreadCmd    `cmd:"" help:"Give a region more cells of nodes, or fewer."`
-	Retention retentionCmd `cmd:"" help:"Show or change how long readings are kept."`
-	Upgrade   upgradeCmd   `cmd:"" help:"Decide about the pauses that lacuna status says an upgrade has left unknown."`
-	Clock     clockCmd     `cmd:"" help:"Confirm the time after the clocks have jumped."`
+	Machines    machinesCmd    `cmd:"" group:"Correct:" help:"List, declare and retire machines."`
+	Corrections correctionsCmd `cmd:"" group:"Correct:" help:"List the corrections of the past, and reverse voids."`
 
-	// Feeding it.
-	Agent  agentCmd  `cmd:"" help:"Publish this machine's readings, through a spool on disk."`
-	Relay  relayCmd  `cmd:"" help:"Scrape a site's exporters or take its Prometheus remote write, and pass that on."`
-	Import importCmd `cmd:"" help:"Load history from CSV files."`
-	Copy   copyCmd   `cmd:"" help:"Copy history from a Prometheus or a VictoriaMetrics, under the relay's names."`
+	Up        upCmd        `cmd:"" group:"Run a cluster:" help:"Run a cluster on this machine, one process a node."`
+	Serve     serveCmd     `cmd:"" group:"Run a cluster:" help:"Run one node."`
+	Init      initCmd      `cmd:"" group:"Run a cluster:" help:"Make a cluster's credentials."`
+	Status    statusCmd    `cmd:"" group:"Run a cluster:" help:"Show the nodes, and any shard that is short of a copy."`
+	Token     tokenCmd     `cmd:"" group:"Run a cluster:" help:"Create, list and revoke tokens."`
+	Top       topCmd       `cmd:"" group:"Run a cluster:" help:"Show who asks how much, by token and user, and the slow questions."`
+	Node      nodeCmd      `cmd:"" group:"Run a cluster:" help:"List, drain and remove nodes."`
+	Spread    spreadCmd    `cmd:"" group:"Run a cluster:" help:"Give a region more cells of nodes, or fewer."`
+	Retention retentionCmd `cmd:"" group:"Run a cluster:" help:"Show or change how long readings are kept."`
+	Upgrade   upgradeCmd   `cmd:"" group:"Run a cluster:" help:"Decide about the pauses that lacuna status says an upgrade has left unknown."`
+	Clock     clockCmd     `cmd:"" group:"Run a cluster:" help:"Confirm the time after the clocks have jumped."`
+	Version   versionCmd   `cmd:"" group:"Run a cluster:" help:"Print the version of this program."`
 
-	// Testing it.
-	Sim   simCmd   `cmd:"" help:"Feed an archive from a simulated federation, and verify its answers."`
-	Bench benchCmd `cmd:"" help:"Measure an archive under a simulated federation's load."`
-	Check checkCmd `cmd:"" help:"Record real clients while nodes fail, and check the promises."`
+	Backup  backupCmd  `cmd:"" group:"Back up:" help:"Copy a running archive into a file, or add what has changed to a folder or a bucket."`
+	Restore restoreCmd `cmd:"" group:"Back up:" help:"Load a backup into an archive of any size."`
+	Backups backupsCmd `cmd:"" group:"Back up:" help:"List, verify and prune the nightly backups in a folder or a bucket."`
 
-	Version versionCmd `cmd:"" help:"Print the version of this program."`
+	Sim   simCmd   `cmd:"" group:"Test:" help:"Feed an archive from a simulated federation, and verify its answers."`
+	Bench benchCmd `cmd:"" group:"Test:" help:"Measure an archive under a simulated federation's load."`
+	Check checkCmd `cmd:"" group:"Test:" help:"Record real clients while nodes fail, and check the promises."`
 }
 
 // Console is a command's standard streams. Results go to Out; notes and progress go to Err.
