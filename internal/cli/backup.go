@@ -98,6 +98,9 @@ func (c *backupCmd) addNight(ctx context.Context, copier backup.Copier, archive 
 	} else if err != nil {
 		return fmt.Errorf("backing up to %s: %w", c.File, err)
 	}
+	for _, name := range slices.Sorted(slices.Values(slices.Concat(night.Damaged, night.Mended))) {
+		fmt.Fprintf(console.Err, "MENDED %s, which was damaged or missing. Check the disk, and run lacuna backups verify.\n", name)
+	}
 	_, err = fmt.Fprintf(console.Err, "Backed up night %s: %s. It added %s, and needs %s in all.\n",
 		night.Name, describeNight(night), humanize.Bytes(uint64(night.Added)), humanize.Bytes(uint64(night.Bytes)))
 	return err

@@ -87,13 +87,34 @@ func (c *backupsVerifyCmd) Run(ctx context.Context, console *Console) error {
 	return errors.Join(verifyNights(ctx, shelf, all.Finished, console.Out), unreadable(all))
 }
 
-// verifyNights says of each whether it is whole, and names each lost object once.
+// verifyNights fails if any object of some nights is lost, even one that has a second copy.
 func verifyNights(ctx context.Context, shelf backup.Shelf, nights []backup.Night, out io.Writer) error {
-	verifier, named, broken := shelf.Verifier(), map[string]bool{}, 0
+	broken, err := reportLost(ctx, shelf, nights, out)
+	if err != nil {
+		return err
+	}
+	worn, err := shelf.Worn(ctx, nights)
+	for _, damage := range worn {
+		fmt.Fprintf(out, "%v, but its second copy is sound.\n", damage)
+	}
+	switch {
+	case broken > 0:
+		return fmt.Errorf("%s cannot be restored whole: put copies of the lost objects in their places, or choose another with --night. "+
+			"While the archive runs, lacuna backup --repair makes a whole one", plural(broken, "night"))
+	case len(worn) > 0:
+		return fmt.Errorf("no reading is lost, but %s must be replaced: check the disk, and run lacuna backup --repair, "+
+			"which mends the last night. A prune clears the others away", plural(len(worn), "object"))
+	}
+	return err
+}
+
+// reportLost says of each night whether it is whole, and names each lost object once. It returns how many nights are not whole.
+func reportLost(ctx context.Context, shelf backup.Shelf, nights []backup.Night, out io.Writer) (broken int, _ error) {
+	verifier, named := shelf.Verifier(), map[string]bool{}
 	for _, night := range nights {
 		lost, err := verifier.Lost(ctx, night)
 		if err != nil {
-			return err
+			return 0, err
 		} else if len(lost) == 0 {
 			fmt.Fprintf(out, "Night %s is whole: %s.\n", night.Name, describeNight(night))
 			continue
@@ -105,11 +126,7 @@ func verifyNights(ctx context.Context, shelf backup.Shelf, nights []backup.Night
 			fmt.Fprintf(out, "  %v\n", damage)
 		}
 	}
-	if broken > 0 {
-		return fmt.Errorf("%s cannot be restored: put copies of the lost objects in their places, or choose another with --night. "+
-			"While the archive runs, lacuna backup --repair makes a whole one", plural(broken, "night"))
-	}
-	return nil
+	return broken, nil
 }
 
 type backupsPruneCmd struct {

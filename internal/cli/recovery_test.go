@@ -66,9 +66,29 @@ func TestARetentionThatWasLengthenedTooLateFailsTheRestore(t *testing.T) {
 	t.Parallel()
 	_, file, _ := backedUp(t)
 	fresh := operator{t, nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 48 * time.Hour })}
-	fresh.says(0, "restore "+file, "LEFT OUT 5 readings")
+	fresh.says(0, "restore --skip-expired "+file, "LEFT OUT 5 readings")
 	fresh.says(0, "retention set forever", "")
-	fresh.says(exitFailed, "restore "+file, "keep the backup")
+	fresh.says(exitFailed, "restore "+file, "start a new cluster")
+	fresh.says(exitFailed, "restore --skip-expired "+file, "keep the backup")
+}
+
+func TestARestoreThatTheHorizonWouldCutChangesNothing(t *testing.T) {
+	t.Parallel()
+	old, file, _ := backedUp(t)
+	nights, later := t.TempDir(), filepath.Join(t.TempDir(), "later")
+	old.says(0, "backup "+nights, "")
+	piped, _ := old.run(0, "", "backup", "-")
+	young := operator{t, nodetest.Start(t, 3)}
+	young.run(0, `{"machines": [{"name": "young", "site": "ayr", "streams": {"jobs": {"period": "1h"}}}]}`, "machines", "apply", "-")
+	young.says(0, "backup "+later, "")
+
+	fresh := operator{t, nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 48 * time.Hour })}
+	for _, places := range []string{file, nights, "--merge " + later + " " + file, "--merge " + later + " " + nights} {
+		fresh.says(exitFailed, "restore "+places, "Nothing was changed: run lacuna retention set")
+	}
+	fresh.run(exitFailed, piped, "restore", "-")
+	fresh.says(0, "retention set forever", "")
+	fresh.says(0, "restore "+file, "Restored 5 readings")
 }
 
 func TestCopyingAnArchiveThatGoesOn(t *testing.T) {

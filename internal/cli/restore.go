@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/backup"
 	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -30,6 +33,7 @@ type restoreCmd struct {
 	NoResets     bool     `help:"Say that no machine was reset since a restored backup whose format records no resets, so that this one may follow it."`
 	TrustPauses  bool     `xor:"pauses" help:"Trust the pauses of streams that have a hold on one side only, or whose earlier terms had expired. Their machines then count as off."`
 	DoubtPauses  bool     `xor:"pauses" help:"Make the pauses unknown of streams whose earlier terms had expired, and may have had a longer hold."`
+	SkipExpired  bool     `help:"Go on although the archive's retention leaves out the backup's earliest days. They can never be added later."`
 	s3Flags
 	Connection
 }
@@ -88,6 +92,9 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 	if cluster, err := archive.Cluster(ctx); err == nil && slices.ContainsFunc(cluster.Shards, func(s wire.Shard) bool { return s.Stopped }) {
 		fmt.Fprintln(console.Err, "Some shards are stopped, and take no readings until they serve. A restore does not start them: see lacuna status.")
 	}
+	if err := c.checkKept(ctx, archive, files[1:]); err != nil {
+		return err
+	}
 	var tokens backup.TokenStates
 	declared := false
 	err = c.restoreAll(ctx, archive, files, console, func(restored backup.Restored) {
@@ -99,6 +106,26 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	return errors.Join(err, revokeAgain(ctx, archive, tokens, console.Out))
+}
+
+// checkKept stops before the first backup is restored if the horizon would cut a later one. None of those is a pipe.
+func (c *restoreCmd) checkKept(ctx context.Context, archive *client.Client, later []backupFile) error {
+	cluster, err := archive.CurrentCluster(ctx)
+	if err != nil {
+		return err
+	}
+	options := backup.Options{SkipExpired: c.SkipExpired}
+	for _, file := range later {
+		if file.night != nil {
+			err = options.CheckNightKept(ctx, cluster, file.shelf, *file.night)
+		} else {
+			err = options.CheckKept(cluster, io.NewSectionReader(file.in.(io.ReaderAt), 0, math.MaxInt64))
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w. Nothing was changed: %s", file.name, err, cmp.Or(mendOf(err), "leave it out"))
+		}
+	}
+	return nil
 }
 
 func revokeAgain(ctx context.Context, archive *client.Client, tokens backup.TokenStates, out io.Writer) error {
@@ -118,6 +145,7 @@ func revokeAgain(ctx context.Context, archive *client.Client, tokens backup.Toke
 
 func (c *restoreCmd) restoreAll(ctx context.Context, archive *client.Client, files []backupFile, console *Console, each func(backup.Restored)) error {
 	var expired int64
+	lost := map[string]bool{}
 	for i, file := range files {
 		restored, err := c.restore(ctx, archive, file, i == 0, console)
 		each(restored)
@@ -127,6 +155,9 @@ func (c *restoreCmd) restoreAll(ctx context.Context, archive *client.Client, fil
 			return err
 		}
 		expired += restored.Expired
+		for _, damage := range restored.Lost {
+			lost[damage.Error()] = true
+		}
 	}
 	cluster, err := archive.CurrentCluster(ctx)
 	if err != nil {
@@ -137,6 +168,9 @@ func (c *restoreCmd) restoreAll(ctx context.Context, archive *client.Client, fil
 			"cluster that has a longer retention before its first machine is declared.\n", plural(expired, "reading"))
 	}
 	writeDoubts(console.Out, cluster)
+	if len(lost) > 0 {
+		return lostError(slices.Sorted(maps.Keys(lost)))
+	}
 	if expired > 0 && keepsLessThanAsked(cluster, time.Now()) {
 		return fmt.Errorf("the retention is %s, but was shorter before, and the days that expired then stay expired: "+
 			"keep the backup", cluster.Retention)
@@ -175,7 +209,7 @@ func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file b
 	options := backup.Options{
 		Merge: c.Merge, TrustPauses: c.TrustPauses, DoubtPauses: c.DoubtPauses,
 		OneMachine: c.OneMachine, TwoMachines: c.TwoMachines, NoResets: c.NoResets,
-		DropReadings: c.DropReadings, KeepReadings: c.KeepReadings, Tokens: c.WithTokens && newest,
+		DropReadings: c.DropReadings, KeepReadings: c.KeepReadings, Tokens: c.WithTokens && newest, SkipExpired: c.SkipExpired,
 	}
 	if file.night != nil {
 		restored, err = options.RestoreNight(ctx, archive, file.shelf, *file.night, sourceProgress(console, "Restoring"))
@@ -217,6 +251,9 @@ func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file b
 	if err != nil {
 		return restored, fmt.Errorf("%w\nWhat is restored so far is correct, and it is safe to run the restore again", err)
 	}
+	if len(restored.Lost) > 0 {
+		fmt.Fprintf(console.Out, "LEFT OUT up to %s of night %s, whose objects are lost.\n", plural(restored.Held.Readings-restored.Saved-restored.SetAside, "reading"), file.name)
+	}
 	_, err = fmt.Fprintf(console.Out, "Restored %s of %s.\n", plural(restored.Saved, "reading"), plural(restored.Held.Sources, "source"))
 	return restored, err
 }
@@ -238,7 +275,10 @@ const namedClashes = 20
 // mendOf returns what to do about a restore that was refused before it changed anything, or else "".
 func mendOf(err error) string {
 	clash, clashes := errors.AsType[*backup.ClashError](err)
+	cut, cuts := errors.AsType[*backup.CutError](err)
 	switch {
+	case cuts:
+		return mendOfCut(cut)
 	case errors.Is(err, backup.ErrForeign):
 		return "check --url. If this archive replaces the backup's, or the two are to be joined for good, add --merge"
 	case errors.Is(err, backup.ErrOlderFirst):
@@ -264,6 +304,15 @@ func mendOf(err error) string {
 		}
 	}
 	return strings.TrimSpace(mend.String())
+}
+
+func mendOfCut(cut *backup.CutError) string {
+	set := fmt.Sprintf("lacuna retention set %dd", (time.Now().UnixMilli()-cut.From)/model.Day+1)
+	if cut.Metric != "" {
+		set += " --metric " + printable(cut.Metric)
+	}
+	return "run " + set + ", or choose a longer retention, and restore again. That adds earlier days only to an archive that has no machine yet, " +
+		"so otherwise start a new cluster. To do without those days, add --skip-expired"
 }
 
 var clashMends = [...]string{

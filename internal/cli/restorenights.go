@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/backup"
 )
@@ -33,7 +34,25 @@ func (c *restoreCmd) verifiedNights(ctx context.Context, place string, console *
 		}
 		files = append(files, file)
 	}
-	return files, verifyNights(ctx, shelf, nights, console.Out)
+	if c.Check {
+		return files, verifyNights(ctx, shelf, nights, console.Out)
+	}
+	_, err = reportLost(ctx, shelf, nights, console.Out)
+	return files, err
+}
+
+// namedObjects is how many lost objects an error lists.
+const namedObjects = 20
+
+// lostError ends a restore that has taken all but some lost objects.
+func lostError(lost []string) error {
+	n := len(lost)
+	if n > namedObjects {
+		lost = append(lost[:namedObjects], fmt.Sprintf("and %d more, which are listed above", n-namedObjects))
+	}
+	return fmt.Errorf("all is restored but for %s, whose readings are holes now:\n  %s\n"+
+		"To fill those, put sound copies in their places and restore again, or restore another night too with --night. Otherwise go on as usual",
+		plural(n, "lost object"), strings.Join(lost, "\n  "))
 }
 
 // lastNights returns the last night, and the earlier ones that have what its archive has lost or was yet to be given.

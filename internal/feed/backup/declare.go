@@ -101,6 +101,9 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	if err := r.checkOrder(); err != nil {
 		return err
 	}
+	if err := r.checkKept(cluster, r.header, entries); err != nil && !r.own {
+		return err
+	}
 	// Those that the archive has go first, since they may end a namesake of the others.
 	var known, others []terms
 	for _, m := range machines {

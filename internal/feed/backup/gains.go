@@ -201,7 +201,7 @@ func (d *dayWriter) closeObject(ctx context.Context) (err error) {
 	if len(d.records) == 0 {
 		return nil
 	}
-	d.next.ref, err = d.put(ctx, monthFolder(model.Floor(d.next.Day, monthLength)), d.records)
+	d.next.ref, err = d.putRecords(ctx, monthFolder(model.Floor(d.next.Day, monthLength)), d.records)
 	d.written, d.records = append(d.written, d.next), d.records[:0]
 	d.next.Readings = 0
 	return err

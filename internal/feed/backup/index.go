@@ -114,7 +114,8 @@ type openNight struct {
 	snapshot *snapshot
 }
 
-func (s Shelf) open(ctx context.Context, night Night) (_ *openNight, err error) {
+// openMachines reads a night's indexes up to its machines. Without those, nothing of it can be restored.
+func (s Shelf) openMachines(ctx context.Context, night Night) (_ *openNight, err error) {
 	o := &openNight{Night: night}
 	if o.contents, err = getJSON[contents](ctx, s, night.Contents); err != nil {
 		return nil, err
@@ -125,6 +126,14 @@ func (s Shelf) open(ctx context.Context, night Night) (_ *openNight, err error) 
 			return nil, err
 		}
 		o.entries = append(o.entries, *some...)
+	}
+	return o, nil
+}
+
+func (s Shelf) open(ctx context.Context, night Night) (*openNight, error) {
+	o, err := s.openMachines(ctx, night)
+	if err != nil {
+		return nil, err
 	}
 	o.snapshot, o.groups = snapshotOf(&o.contents.Header, o.entries), make([]*group, len(o.contents.Groups))
 	err = inParallel(ctx, len(o.groups), func(ctx context.Context, i int) (err error) {

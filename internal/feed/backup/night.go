@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -43,8 +42,8 @@ type nightWriter struct {
 	packer   *zstd.Encoder
 	// base is the night that this one builds on, if any.
 	night, base Night
-	// looked has the sizes of the objects in those months of base that are checked tonight.
-	looked map[int64]map[string]int64
+	// reread has those months of base whose objects are all read tonight.
+	reread map[int64]bool
 	// turns bounds the days that are being read.
 	turns          chan struct{}
 	objects, added atomic.Int64
@@ -56,13 +55,15 @@ type nightWriter struct {
 
 	mu      sync.Mutex
 	damaged map[string]bool
+	// harmed has the names of the damaged objects of readings, by the checksums that they should have.
+	harmed map[string]string
 }
 
 // WriteNight adds a night to a shelf. It holds what [Write] would, but only what the archive's last night lacks is read and written.
 func (o Copier) WriteNight(ctx context.Context, c *client.Client, shelf Shelf, progress Progress) (Night, error) {
 	began := time.Now()
-	w := &nightWriter{Copier: o, client: c, shelf: shelf, progress: progress, turns: make(chan struct{}, workers), damaged: map[string]bool{}}
-	w.night = Night{Format: nightFormat, Name: began.UTC().Format(nameLayout) + "-" + strings.ToLower(rand.Text()[:8]), Began: began.UnixMilli()}
+	w := &nightWriter{Copier: o, client: c, shelf: shelf, progress: progress, turns: make(chan struct{}, workers), damaged: map[string]bool{}, harmed: map[string]string{}}
+	w.night = Night{Format: nightFormat, Name: began.UTC().Format(nameLayout) + "-" + strings.ToLower(rand.Text()[:8]), Began: began.UnixMilli(), Twins: true}
 	w.packer, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(workers), zstd.WithWindowSize(1<<20)) // the options are valid
 	before, err := stateToCopy(ctx, c)
 	if err != nil {
@@ -148,8 +149,10 @@ func (w *nightWriter) finish(ctx context.Context) (overtaken bool, _ error) {
 	if _, err := w.shelf.getRoot(ctx, claim); err != nil {
 		return false, cmp.Or(unlessDamage(err), errTakenForDead)
 	}
-	if err := w.putRoot(ctx, root, w.night); err != nil {
-		return false, err
+	for _, name := range []string{rootTwinName(w.night.Name), root} {
+		if err := w.putRoot(ctx, name, w.night); err != nil {
+			return false, err
+		}
 	}
 	roots, err := w.shelf.listRoots(ctx)
 	switch {
@@ -174,24 +177,49 @@ func (w *nightWriter) putRoot(ctx context.Context, name string, night Night) err
 	return w.shelf.Put(ctx, name, w.packer.EncodeAll(text, nil))
 }
 
-// put packs and writes an object, unless one of some sound others is the same.
-func (w *nightWriter) put(ctx context.Context, folder string, data []byte, others ...ref) (ref, error) {
+// pack returns an object's bytes, and a ref that has yet to get its name.
+func (w *nightWriter) pack(data []byte) ([]byte, ref) {
 	packed := w.packer.EncodeAll(data, nil)
-	r := ref{Size: int64(len(packed)), Sum: sumOf(packed)}
-	if same := slices.IndexFunc(others, func(other ref) bool { return other.Sum == r.Sum }); same >= 0 {
-		return others[same], nil
-	}
-	r.Name = fmt.Sprintf("%s/%s-%d", folder, w.night.Name, w.objects.Add(1))
-	w.added.Add(r.Size)
-	return r, w.shelf.Put(ctx, r.Name, packed)
+	return packed, ref{Size: int64(len(packed)), Sum: sumOf(packed)}
 }
 
+func (w *nightWriter) newName(folder string) string {
+	return fmt.Sprintf("%s/%s-%d", folder, w.night.Name, w.objects.Add(1))
+}
+
+func (w *nightWriter) add(ctx context.Context, name string, packed []byte) error {
+	w.added.Add(int64(len(packed)))
+	return w.shelf.Put(ctx, name, packed)
+}
+
+// putRecords writes an object of readings. If a damaged object had the same bytes, it mends that too, for the earlier nights.
+func (w *nightWriter) putRecords(ctx context.Context, folder string, records []byte) (ref, error) {
+	packed, r := w.pack(records)
+	r.Name = w.newName(folder)
+	w.mu.Lock()
+	harmed := w.harmed[r.Sum]
+	w.mu.Unlock()
+	if harmed != "" {
+		_ = w.shelf.Put(ctx, harmed, packed) // this night does not need that name, which may be beyond repair
+	}
+	return r, w.add(ctx, r.Name, packed)
+}
+
+// putJSON writes both copies of an index, unless one of some sound others is the same.
 func (w *nightWriter) putJSON(ctx context.Context, folder string, v any, others ...ref) (ref, error) {
 	text, err := json.Marshal(v)
 	if err != nil {
 		return ref{}, err
 	}
-	return w.put(ctx, folder, text, others...)
+	packed, r := w.pack(text)
+	if same := slices.IndexFunc(others, func(other ref) bool { return other.Sum == r.Sum }); same >= 0 {
+		return others[same], nil
+	}
+	r.Name = w.newName(folder)
+	if err := w.add(ctx, r.Name, packed); err != nil {
+		return ref{}, err
+	}
+	return r, w.add(ctx, r.twin().Name, packed)
 }
 
 // storedGroup is a group and its object, which is zero until it has been written.
@@ -205,12 +233,12 @@ func (w *nightWriter) readBase(ctx context.Context) (machines []ref, groups []st
 	if w.base.Name == "" {
 		return nil, nil, nil
 	}
-	base, err := getJSON[contents](ctx, w.shelf, w.base.Contents)
+	base, err := mendJSON[contents](ctx, w, w.base.Contents)
 	if err != nil {
 		return nil, nil, w.noteDamage(err)
 	}
 	for _, r := range base.Machines {
-		if _, err := w.shelf.get(ctx, r); err == nil {
+		if _, err := w.mendIndex(ctx, r); err == nil {
 			machines = append(machines, r)
 		} else if w.noteDamage(err) != nil {
 			return nil, nil, err
@@ -218,7 +246,7 @@ func (w *nightWriter) readBase(ctx context.Context) (machines []ref, groups []st
 	}
 	groups = make([]storedGroup, len(base.Groups))
 	err = inParallel(ctx, len(groups), func(ctx context.Context, i int) error {
-		g, err := getJSON[group](ctx, w.shelf, base.Groups[i])
+		g, err := mendJSON[group](ctx, w, base.Groups[i])
 		groups[i] = storedGroup{g, base.Groups[i]}
 		return w.noteDamage(err)
 	})
@@ -232,44 +260,14 @@ func unlessDamage(err error) error {
 	return err
 }
 
-// look lists the objects of the last two months, and of two others in turn. So what is lost is copied again before long,
-// at a cost that does not grow with the years. It adds the months in which another night has found damage.
-func (w *nightWriter) look(ctx context.Context, groups []storedGroup) (err error) {
-	var months []int64
-	for _, g := range groups {
-		for _, m := range g.Months {
-			months = append(months, m.From)
-		}
-	}
-	slices.Sort(months)
-	months = slices.Compact(months)
-	harmed := map[string]bool{}
-	for name := range w.reported {
-		harmed[path.Dir(name)] = true
-	}
-	w.looked = map[int64]map[string]int64{}
-	for i, month := range months {
-		at, older := int64(i), int64(len(months)-2)
-		if at < older && at != 2*w.night.Serial%older && at != (2*w.night.Serial+1)%older && !harmed[monthFolder(month)] {
-			continue
-		}
-		if w.looked[month], err = w.shelf.List(ctx, monthFolder(month)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // copyAll writes all but the root. The night has the listing that follows the last read, since facts may rest on any
 // declaration before them. It makes another pass if some facts do not fit that listing.
 func (w *nightWriter) copyAll(ctx context.Context, before *client.Cluster, all *contents) error {
 	formerMachines, groups, err := w.readBase(ctx)
-	if err == nil {
-		err = w.look(ctx, groups)
-	}
 	if err != nil {
 		return err
 	}
+	w.chooseReread(groups)
 	lister := newLister(w.client, before)
 	listing, err := lister.list(ctx)
 	if err != nil {
@@ -305,18 +303,18 @@ func (w *nightWriter) copyAll(ctx context.Context, before *client.Cluster, all *
 		if err != nil {
 			return err
 		}
-		all.Machines, w.night.Bytes = append(all.Machines, r), w.night.Bytes+r.Size
+		all.Machines, w.night.Bytes = append(all.Machines, r), w.night.Bytes+2*r.Size
 	}
 	n := &w.night
 	for _, g := range groups {
-		all.Groups, n.Sources, n.Bytes = append(all.Groups, g.ref), n.Sources+int64(len(g.Sources)), n.Bytes+g.ref.Size
+		all.Groups, n.Sources, n.Bytes = append(all.Groups, g.ref), n.Sources+int64(len(g.Sources)), n.Bytes+2*g.ref.Size
 		for _, m := range g.Months {
-			n.Readings, n.Bytes = n.Readings+m.Readings, n.Bytes+m.Size+m.Bytes
+			n.Readings, n.Bytes = n.Readings+m.Readings, n.Bytes+2*m.Size+m.Bytes
 		}
 	}
 	n.Contents, err = w.putJSON(ctx, indexFolder, all)
 	n.Archives, n.Machines, n.Tokens = all.Header.Archives, all.Header.Machines, all.Header.unrevokedTokens()
-	n.Unvouched, n.Bytes, n.Added = len(before.Unconfirmed) > 0, n.Bytes+n.Contents.Size, w.added.Load()
+	n.Unvouched, n.Bytes, n.Added = len(before.Unconfirmed) > 0, n.Bytes+2*n.Contents.Size, w.added.Load()
 	return err
 }
 

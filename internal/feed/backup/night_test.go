@@ -194,11 +194,11 @@ func TestANightCostsWhatHasChanged(t *testing.T) {
 			readings, bytes int64
 			calls           int64
 		}{
-			{"nothing", func() {}, 0, 500, 30},
-			{"a day, at half a byte a reading", func() { s.writeAll(today) }, 20 * perDay, 20 * perDay * 6 / 10, 30},
-			{"an expiry", func() { horizon = s.keepDays(days - 8) }, -20 * 60, 3000, 30},
-			{"nothing since", func() {}, 0, 500, 30},
-			{"a reading that is years late", func() { s.writeAll([]client.Write{take(3, 40, 1)}) }, 1, 4000, 60},
+			{"nothing", func() {}, 0, 600, 45},
+			{"a day, at half a byte a reading", func() { s.writeAll(today) }, 20 * perDay, 20 * perDay * 6 / 10, 45},
+			{"an expiry", func() { horizon = s.keepDays(days - 8) }, -20 * 60, 4000, 45},
+			{"nothing since", func() {}, 0, 600, 45},
+			{"a reading that is years late", func() { s.writeAll([]client.Write{take(3, 40, 1)}) }, 1, 5500, 120},
 		} {
 			step.do()
 			store := &watched{memory: m}

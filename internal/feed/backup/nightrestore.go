@@ -7,21 +7,22 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// RestoreNight is [Options.Restore] for a night of a shelf.
+// RestoreNight is [Options.Restore] for a night of a shelf. It takes every sound object, and lists the others in [Restored.Lost].
 func (o Options) RestoreNight(ctx context.Context, c *client.Client, shelf Shelf, night Night, progress Progress) (Restored, error) {
 	ctx = client.AsStored(ctx)
 	if err := o.check(); err != nil {
 		return Restored{}, err
 	}
-	all, err := shelf.open(ctx, night)
+	all, err := shelf.openMachines(ctx, night)
 	if err != nil {
 		return Restored{}, err
 	}
 	// No source is done before the last month, so progress goes by the share of the bytes.
 	var done int64
-	r := nightRestorer{o.newRestorer(c, &all.contents.Header, func(int64) {}), shelf, func(bytes int64) {
+	r := nightRestorer{restorer: o.newRestorer(c, &all.contents.Header, func(int64) {}), shelf: shelf, advance: func(bytes int64) {
 		done += bytes
 		progress(int64(float64(night.Sources)*float64(done)/float64(night.Bytes)), night.Sources)
 	}}
@@ -29,13 +30,31 @@ func (o Options) RestoreNight(ctx context.Context, c *client.Client, shelf Shelf
 	if err = r.restoreNight(ctx, all); err == nil {
 		progress(night.Sources, night.Sources)
 	}
-	return r.outcome(ctx, &Totals{Sources: night.Sources, Readings: night.Readings}, err)
+	restored, err := r.outcome(ctx, &Totals{Sources: night.Sources, Readings: night.Readings}, err)
+	if len(r.lost) > 0 {
+		restored.Lost, restored.Expired = slices.SortedFunc(slices.Values(r.lost), byObject), 0
+	}
+	return restored, err
 }
 
 type nightRestorer struct {
 	*restorer
 	shelf   Shelf
 	advance func(bytes int64)
+	lost    []*Damage
+}
+
+// noteLost notes a [Damage], and returns any other error.
+func (r *nightRestorer) noteLost(err error) error {
+	lost, err := asLost(err)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, damage := range lost {
+		if !slices.ContainsFunc(r.lost, func(d *Damage) bool { return d.Object == damage.Object }) {
+			r.lost = append(r.lost, damage)
+		}
+	}
+	return err
 }
 
 // groupRestore is a group on its way into the archive.
@@ -49,20 +68,34 @@ type monthRestore struct {
 	*groupRestore
 	monthRef
 	month *month
+	// lost has the times of which it lacks an object.
+	lost []model.Span
 }
 
 func (r *nightRestorer) restoreNight(ctx context.Context, night *openNight) error {
+	groups := make([]*group, len(night.contents.Groups))
+	err := inParallel(ctx, len(groups), func(ctx context.Context, i int) (err error) {
+		groups[i], err = getJSON[group](ctx, r.shelf, night.contents.Groups[i])
+		return r.noteLost(err)
+	})
+	if err != nil {
+		return err
+	}
 	if err := r.begin(ctx, night.entries); err != nil {
 		return err
 	}
 	months := map[int64][]monthRestore{}
-	for _, group := range night.groups {
+	for _, group := range groups {
+		if group == nil { // its sources stay tails
+			continue
+		}
 		g := &groupRestore{group: group}
 		for _, source := range g.Sources {
-			g.cutters = append(g.cutters, cutter{name: g.nameOf(&source), life: r.lives[g.nameOf(&source)], horizon: g.Horizon})
+			name := g.nameOf(&source)
+			g.cutters = append(g.cutters, cutter{name: name, life: r.lives[name], horizon: g.Horizon, salvager: newSalvager(source.Period)})
 		}
 		for _, m := range append(g.Months, monthRef{From: model.Forever}) {
-			months[m.From] = append(months[m.From], monthRestore{g, m, new(month)})
+			months[m.From] = append(months[m.From], monthRestore{groupRestore: g, monthRef: m, month: new(month)})
 		}
 	}
 	for _, from := range slices.Sorted(maps.Keys(months)) {
@@ -98,23 +131,73 @@ func (r *nightRestorer) getRecords(ctx context.Context, d dayRef) ([]record, err
 	return r.shelf.getRecords(ctx, d.ref)
 }
 
-func (r *nightRestorer) restoreReadings(ctx context.Context, m *monthRestore) (err error) {
-	if m.From != model.Forever {
-		if m.month, err = getJSON[month](ctx, r.shelf, m.ref); err != nil {
-			return err
+// readMonth returns the records of a month's sound objects of readings, and notes the times of the others.
+func (r *nightRestorer) readMonth(ctx context.Context, m *monthRestore) ([]record, error) {
+	if m.From == model.Forever {
+		return nil, nil
+	}
+	read, err := getJSON[month](ctx, r.shelf, m.ref)
+	if err != nil { // its holes may have begun at any earlier time
+		m.lost = []model.Span{{To: m.From + monthLength}}
+		return nil, r.noteLost(err)
+	}
+	m.month = read
+	days := slices.DeleteFunc(m.month.daysFrom(m.Horizon), func(d dayRef) bool { return d.Scrapes })
+	objects, failures := make([][]record, len(days)), make([]error, len(days))
+	err = inParallel(ctx, len(days), func(ctx context.Context, i int) error {
+		objects[i], failures[i] = r.getRecords(ctx, days[i])
+		return r.noteLost(failures[i])
+	})
+	for i, d := range days {
+		if failures[i] != nil {
+			m.lost = append(m.lost, model.Span{From: d.Day, To: d.Day + model.Day})
 		}
 	}
-	days := slices.DeleteFunc(m.month.daysFrom(m.Horizon), func(d dayRef) bool { return d.Scrapes })
-	objects := make([][]record, len(days))
-	err = inParallel(ctx, len(days), func(ctx context.Context, i int) (err error) {
-		objects[i], err = r.getRecords(ctx, days[i])
-		return err
-	})
+	if err != nil || len(m.lost) == 0 || !wire.IsTarget(m.Metric) {
+		return slices.Concat(objects...), err
+	}
+	// A target's scrapes say all that the digests of their day did.
+	for i, d := range days {
+		if len(within(m.lost, model.Span{From: d.Day, To: d.Day + 1})) > 0 {
+			objects[i] = nil
+		}
+	}
+	outlined, err := r.outlineScrapes(ctx, m)
+	return append(slices.Concat(objects...), outlined...), err
+}
+
+// outlineScrapes returns records with the numbers and times of the scrapes in a month's lost days.
+func (r *nightRestorer) outlineScrapes(ctx context.Context, m *monthRestore) (outlined []record, _ error) {
+	for _, d := range m.month.Days {
+		if !d.Scrapes || len(within(m.lost, model.Span{From: d.Day, To: d.Day + 1})) == 0 {
+			continue
+		}
+		records, err := r.shelf.getRecords(ctx, d.ref)
+		if err := r.noteLost(err); err != nil {
+			return nil, err
+		}
+		for _, scrapes := range records {
+			frame, err := new(client.WriteDecoder).Decode(scrapes.bytes)
+			if err != nil {
+				return nil, err
+			}
+			var bare client.SourceReadings
+			for _, run := range frame.Runs {
+				bare.Runs = append(bare.Runs, client.StoredRun{Epoch: run.Epoch, Seq: run.Seq, Times: timesOf(&run), Values: make([]float64, len(run.Scrapes))})
+			}
+			outlined = append(outlined, record{scrapes.id, client.AppendSourceReadings(nil, &bare)})
+		}
+	}
+	return outlined, nil
+}
+
+func (r *nightRestorer) restoreReadings(ctx context.Context, m *monthRestore) error {
+	sound, err := r.readMonth(ctx, m)
 	if err != nil {
 		return err
 	}
 	records := map[uint64][][]byte{}
-	for _, record := range slices.Concat(objects...) {
+	for _, record := range sound {
 		records[record.id] = append(records[record.id], record.bytes)
 	}
 	before := m.cutters
@@ -132,7 +215,7 @@ func (m *monthRestore) cut(records map[uint64][][]byte, add func(piece) error) e
 			holes = append(holes, source.LastHole())
 		}
 		err := decodeRuns(records[source.ID], func(runs []client.StoredRun) error {
-			if p, found := m.cutters[i].next(holes, runs); found {
+			if p, found := m.cutters[i].next(holes, runs, m.lost); found {
 				return add(p)
 			}
 			return nil
@@ -147,7 +230,7 @@ func (m *monthRestore) cut(records map[uint64][][]byte, add func(piece) error) e
 func (r *nightRestorer) restoreDayOfScrapes(ctx context.Context, g *group, d dayRef) error {
 	records, err := r.getRecords(ctx, d)
 	if err != nil {
-		return err
+		return r.noteLost(err) // the marks around its scrapes leave gaps for them
 	}
 	// A record has the name and term that its source had when it was written.
 	names := map[uint64]sourceName{}

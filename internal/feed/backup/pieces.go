@@ -25,14 +25,15 @@ type cutter struct {
 	life    life
 	horizon int64
 	// last is the last reading so far, and holes has the stored ones after it.
-	last  []client.StoredRun
-	holes []model.Hole
+	last     []client.StoredRun
+	holes    []model.Hole
+	salvager salvager
 }
 
-// next takes further holes as they are stored, and the readings up to the next hole after those, in any order. It returns
-// no piece unless there is a reading, or the last hole.
-func (c *cutter) next(holes []model.Hole, runs []client.StoredRun) (_ piece, found bool) {
-	holes = slices.Concat(c.holes, holes)
+// next takes further holes as they are stored, and the readings up to the next hole after those, in any order, less those
+// of some lost times. It returns no piece unless there is a reading, or the last hole.
+func (c *cutter) next(holes []model.Hole, runs []client.StoredRun, lost []model.Span) (_ piece, found bool) {
+	holes = slices.Concat(c.holes, c.salvager.next(holes, runs, lost))
 	isLast := len(holes) > 0 && holes[len(holes)-1].To == model.Forever
 	if len(runs) == 0 && !isLast {
 		c.holes = holes

@@ -36,7 +36,7 @@ func TestPiecesRestoreWhatTheWholeSourceDoes(t *testing.T) {
 		for _, f := range factsOf(&original) {
 			timeline.Add(&f, func(model.Fact, model.Span) {})
 		}
-		c, length := cutter{name: sourceName{machine: "n1"}, life: l, horizon: backedUp}, 1+random.Int64N(5*period)
+		c, length := cutter{name: sourceName{machine: "n1"}, life: l, horizon: backedUp, salvager: newSalvager(period)}, 1+random.Int64N(5*period)
 		holes, runs := timeline.Stretch(nil, backedUp, model.Forever), source.Runs
 		for end := int64(t0); len(holes) > 0; end += max(length, period/2) {
 			h := endingAfter(holes, end)
@@ -47,7 +47,7 @@ func TestPiecesRestoreWhatTheWholeSourceDoes(t *testing.T) {
 			if len(holes)+len(runs) == 1 {
 				h = 1
 			}
-			if p, found := c.next(holes[:h], runs[:n]); found {
+			if p, found := c.next(holes[:h], runs[:n], nil); found {
 				pieces.addPiece("load", p.SourceReadings, l, p.from(l, kept), p.continues)
 			}
 			holes, runs = holes[h:], runs[n:]

@@ -111,7 +111,7 @@ func (s Shelf) Prune(ctx context.Context, policy Policy, try bool) (pruned Prune
 	for name, size := range sizes {
 		writer := writerOf(name)
 		running := slices.Contains(all.Unfinished, writer) && !slices.Contains(pruned.Removed, writer)
-		if writer != "" && !running && !survey.needed[name] {
+		if writer != "" && !running && !survey.needed[withoutTwinSuffix(name)] {
 			waste, pruned.Objects, pruned.Bytes = append(waste, name), pruned.Objects+1, pruned.Bytes+size
 		}
 	}
@@ -197,6 +197,7 @@ func (s *Survey) mark(ctx context.Context, root string) error {
 	if err != nil || night.Name == "" {
 		return err
 	}
+	s.needed[withoutTwinSuffix(rootTwinName(night.Name))] = true
 	lost, err := s.Lost(ctx, night)
 	if i := slices.IndexFunc(lost, func(d *Damage) bool { return s.blind[d.Object] }); err == nil && i >= 0 {
 		return lost[i]

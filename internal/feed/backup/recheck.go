@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -13,11 +14,37 @@ import (
 // A night takes over the objects of the last, unless they are damaged or no longer true. An archive that has gone back to
 // old disks gives ids again, and may have other readings between the same holes. So after any break its values are compared.
 
+// rereadWithin is the most nights that pass until an old month has its turn.
+const rereadWithin = 30
+
+// chooseReread chooses the months whose objects are read again: the last two, a share of the others in turn, and those in
+// which another night has found damage. So what is lost is copied again before long.
+func (w *nightWriter) chooseReread(groups []storedGroup) {
+	var months []int64
+	for _, g := range groups {
+		for _, m := range g.Months {
+			months = append(months, m.From)
+		}
+	}
+	slices.Sort(months)
+	months = slices.Compact(months)
+	harmed := map[string]bool{}
+	for name := range w.reported {
+		harmed[path.Dir(name)] = true
+	}
+	w.reread = map[int64]bool{}
+	older := int64(len(months) - 2)
+	share := max(2, (older+rereadWithin-1)/rereadWithin)
+	for i, month := range months {
+		at := int64(i)
+		w.reread[month] = at >= older || (at+older-share*w.night.Serial%older)%older < share || harmed[monthFolder(month)]
+	}
+}
+
 // findSpoilt returns, in order, the days of which an object is lost. With compare, it adds those that the archive has otherwise.
 func (u *update) findSpoilt(ctx context.Context, compare bool) (days []model.Span, _ error) {
 	for _, m := range u.old.Months {
-		sizes, looked := u.looked[m.From]
-		if !looked && !compare || m.From+monthLength <= u.horizon {
+		if !u.reread[m.From] && !compare && u.base.Twins || m.From+monthLength <= u.horizon {
 			continue
 		}
 		if err := u.read(ctx, model.Span{From: m.From, To: m.From + 1}); err != nil {
@@ -31,10 +58,15 @@ func (u *update) findSpoilt(ctx context.Context, compare bool) (days []model.Spa
 				err = &Damage{d.Name, isDamaged}
 			case u.Repair || compare && !d.Scrapes:
 				spoilt[i], err = u.differs(ctx, d)
-			case looked && !strings.Contains(d.Name, u.night.Name): // or an earlier pass has written it
-				err = d.checkListed(sizes)
+			case u.reread[m.From] && !strings.Contains(d.Name, u.night.Name): // or an earlier pass has written it
+				err = u.verify(ctx, d)
 			}
-			spoilt[i] = spoilt[i] || err != nil
+			if isDamage(err) {
+				spoilt[i] = true
+				u.mu.Lock()
+				u.harmed[objects[i].Sum] = objects[i].Name
+				u.mu.Unlock()
+			}
 			return u.noteDamage(err)
 		})
 		if err != nil {
@@ -75,14 +107,21 @@ func (u *update) lastCopiedDiffers(ctx context.Context) (bool, error) {
 	return differs, unlessDamage(err)
 }
 
-// differs tells whether an object has a reading that the archive does not.
-func (u *update) differs(ctx context.Context, d dayRef) (bool, error) {
+// verify returns the [Damage] of an object of readings, if it has any.
+func (u *update) verify(ctx context.Context, d dayRef) error {
 	u.turns <- struct{}{}
 	defer func() { <-u.turns }()
+	_, err := u.shelf.get(ctx, d.ref)
+	return err
+}
+
+// differs tells whether an object has a reading that the archive does not.
+func (u *update) differs(ctx context.Context, d dayRef) (bool, error) {
 	if d.Scrapes { // their digests are among the readings
-		_, err := u.shelf.get(ctx, d.ref)
-		return false, err
+		return false, u.verify(ctx, d)
 	}
+	u.turns <- struct{}{}
+	defer func() { <-u.turns }()
 	// Its readings would be restored to the sources that have their ids now.
 	left, machines := map[termName]sought{}, map[string]bool{}
 	err := u.shelf.readRuns(ctx, d, func(id uint64, runs []client.StoredRun) {

@@ -41,6 +41,8 @@ type Restored struct {
 	// Wider has the streams, as in "jobs of n1", whose limits the backup has taken back, and that keep the archive's.
 	Wider  []string
 	Tokens RestoredTokens
+	// Lost has the objects of a night that could not be used. Their readings are holes, and Expired is not counted then.
+	Lost []*Damage
 }
 
 type sourceName struct {
@@ -132,11 +134,13 @@ type Options struct {
 	NoResets bool
 	// Tokens restores those of the backup. If it has none, that gives [ErrNoTokens].
 	Tokens bool
+	// SkipExpired leaves out what lies before the archive's horizon, which otherwise may give a [CutError].
+	SkipExpired bool
 }
 
 // Restore is [Options.Restore] into any archive.
 func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progress) (Restored, error) {
-	return Options{Merge: true}.Restore(ctx, c, in, progress)
+	return Options{Merge: true, SkipExpired: true}.Restore(ctx, c, in, progress)
 }
 
 // Restore declares a backup's machines and writes its facts. Every fact is true by

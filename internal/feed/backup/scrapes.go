@@ -148,6 +148,15 @@ func (r *restorer) restoreScrapes(ctx context.Context, packed []byte, p *pass) e
 	return r.fillRuns(ctx, contents, func(run *client.Run) sourceName { return sourceName{run.Machine, run.Metric, run.Term} }, p)
 }
 
+// timesOf returns the time of each scrape of a run.
+func timesOf(run *client.Run) []int64 {
+	times := run.Times
+	for i := len(times); i < len(run.Scrapes); i++ {
+		times = append(times, run.Time+int64(i)*int64(run.Step))
+	}
+	return times
+}
+
 // fillRuns writes the awaited scrapes of a frame. So it leaves out those that were saved after their target's holes were read.
 func (r *restorer) fillRuns(ctx context.Context, contents []byte, sourceOf func(*client.Run) sourceName, p *pass) error {
 	frame, err := new(client.WriteDecoder).Decode(contents)
@@ -157,10 +166,7 @@ func (r *restorer) fillRuns(ctx context.Context, contents []byte, sourceOf func(
 	var w facts
 	for _, run := range frame.Runs {
 		awaited := r.awaited[sourceOf(&run)]
-		times := run.Times
-		for i := len(times); i < len(run.Scrapes); i++ {
-			times = append(times, run.Time+int64(i)*int64(run.Step))
-		}
+		times := timesOf(&run)
 		next, _ := slices.BinarySearchFunc(awaited, times[0], func(a awaitedRun, t int64) int { return cmp.Compare(a.last, t) })
 		for ; next < len(awaited) && awaited[next].first <= times[len(times)-1]; next++ {
 			a := awaited[next]

@@ -20,7 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Shelf is a folder or a bucket of nights: backups that share what they have in common. No object is ever written twice.
+// Shelf is a folder or a bucket of nights: backups that share what they have in common. No object ever gets other contents.
 type Shelf struct{ objects.Store }
 
 // Night is one backup on a shelf.
@@ -40,6 +40,10 @@ type Night struct {
 	Restored map[string]int64 `json:"restored,omitempty"`
 	// Damaged names the objects of earlier nights that it has had to replace, in order.
 	Damaged []string `json:"damaged,omitempty"`
+	// Mended names the objects that it has found damaged, and has written again in their places.
+	Mended []string `json:"mended,omitempty"`
+	// Twins says that each of its indexes has a second copy.
+	Twins bool `json:"twins,omitempty"`
 	// Unvouched says that a restore into the archive may not have been finished.
 	Unvouched bool  `json:"unvouched,omitempty"`
 	Tokens    int   `json:"tokens,omitempty"`
@@ -91,7 +95,7 @@ func claimName(night string) string { return rootFolder + "/" + night + claimSuf
 // A night's name is its time and some random letters. Every object's name has that of the night that wrote it.
 const nameLayout = "2006-01-02T150405Z"
 
-var ownName = regexp.MustCompile(`^(?:nights|index|data/\d{4}-\d\d-\d\d)/(\d{4}-\d\d-\d\dT\d{6}Z-[a-z2-7]{8})(\.night|\.begun|-\d+)(\.tmp)?$`)
+var ownName = regexp.MustCompile(`^(?:nights|index|data/\d{4}-\d\d-\d\d)/(\d{4}-\d\d-\d\dT\d{6}Z-[a-z2-7]{8})(\.night|\.begun|-\d+(?:\.twin)?)(\.tmp)?$`)
 
 // writerOf returns the night that wrote an object, or "" if it is a stranger's, such as that of a shelf within this one.
 func writerOf(object string) string {
@@ -149,8 +153,9 @@ func (s Shelf) get(ctx context.Context, r ref) ([]byte, error) {
 	return packed, err
 }
 
+// getJSON reads an index.
 func getJSON[T any](ctx context.Context, s Shelf, r ref) (*T, error) {
-	packed, err := s.get(ctx, r)
+	packed, err := s.getIndex(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -158,8 +163,19 @@ func getJSON[T any](ctx context.Context, s Shelf, r ref) (*T, error) {
 	return v, unpackJSON(packed, v)
 }
 
-// getRoot reads a root or a claim. Those have only the checksum of their packing.
-func (s Shelf) getRoot(ctx context.Context, name string) (night Night, _ error) {
+// getRoot reads a claim, or a root from either copy. A root that is missing has been pruned.
+func (s Shelf) getRoot(ctx context.Context, name string) (Night, error) {
+	night, err := s.readRoot(ctx, name)
+	if damage, ok := errors.AsType[*Damage](err); ok && damage.Problem != isMissing && strings.HasSuffix(name, rootSuffix) {
+		if twin, twinErr := s.readRoot(ctx, rootTwinName(writerOf(name))); !isDamage(twinErr) {
+			return twin, twinErr
+		}
+	}
+	return night, err
+}
+
+// readRoot reads one copy of a root, or a claim. Those have only the checksum of their packing.
+func (s Shelf) readRoot(ctx context.Context, name string) (night Night, _ error) {
 	packed, err := s.read(ctx, name)
 	if err != nil {
 		return night, err
@@ -170,7 +186,7 @@ func (s Shelf) getRoot(ctx context.Context, name string) (night Night, _ error) 
 		return night, &Damage{name, isDamaged}
 	case night.Format > nightFormat:
 		return night, fmt.Errorf("%s is of format %d, and this program reads up to format %d: use a newer lacuna", name, night.Format, nightFormat)
-	case strings.HasSuffix(name, rootSuffix) && name != rootName(night.Name):
+	case !strings.HasSuffix(name, claimSuffix) && writerOf(name) != night.Name:
 		return night, &Damage{name, "is a copy of another night"}
 	}
 	return night, nil

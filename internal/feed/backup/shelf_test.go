@@ -140,7 +140,7 @@ func expectNoWaste(t *testing.T, m *memory) {
 	check(t, err)
 	nights, size := wholeNights(t, m).Finished, 0
 	for name, data := range m.objects {
-		if !strings.HasPrefix(name, rootFolder) {
+		if !strings.HasPrefix(name, rootFolder) && name != rootTwinName(nights[0].Name) {
 			size += len(data)
 		}
 	}
@@ -244,23 +244,26 @@ func TestEveryLostObjectIsNamedAndCopiedAgain(t *testing.T) {
 				}
 				all, err := Shelf{m}.Nights(t.Context())
 				check(t, err)
-				if name == rootName(night.Name) {
-					if _, err := all.Pick(""); err == nil || left != nil && !strings.Contains(err.Error(), name) {
-						t.Errorf("a root that is %s gives %v", harm, err)
+				if name == rootName(night.Name) && left == nil {
+					if _, err := all.Pick(""); err == nil {
+						t.Error("a night exists without its root")
 					}
 					continue
 				}
 				lost, err := Shelf{m}.Verifier().Lost(t.Context(), night)
-				if err != nil || len(lost) != 1 || lost[0].Object != name {
-					t.Errorf("%s is %s, and the night has lost %v: %v", name, harm, lost, err)
+				check(t, err)
+				worn, err := Shelf{m}.Worn(t.Context(), all.Finished)
+				if named := slices.Concat(lost, worn); err != nil || len(named) != 1 || named[0].Object != name || len(lost) > 0 != sound.isDay(name) {
+					t.Errorf("%s is %s, and the night has lost %v, and a copy of %v: %v", name, harm, lost, worn, err)
 				}
-				if _, err := (Shelf{m}).Prune(t.Context(), Policy{Last: 1}, false); err == nil && harm != "flipped" {
+				if _, err := (Shelf{m}).Prune(t.Context(), Policy{Last: 1}, false); err == nil && harm != "flipped" && sound.isDay(name) {
 					t.Errorf("%s is %s, and a prune relies on it", name, harm)
 				}
-				next, err := Copier{Repair: harm == "flipped"}.WriteNight(t.Context(), s.Client, Shelf{m}, quietly)
+				next := s.night(m)
+				lost, err = Shelf{m}.Verifier().Lost(t.Context(), next)
 				check(t, err)
-				if lost, err := (Shelf{m}).Verifier().Lost(t.Context(), next); err != nil || len(lost) > 0 || next.Readings != 72 {
-					t.Errorf("%s was %s, and the next night has %d readings, and has lost %v: %v", name, harm, next.Readings, lost, err)
+				if worn, err := (Shelf{m}).Worn(t.Context(), []Night{next}); err != nil || len(lost)+len(worn) > 0 || next.Readings != 72 {
+					t.Errorf("%s was %s, and the next night has %d readings, and has lost %v and %v: %v", name, harm, next.Readings, lost, worn, err)
 				}
 			}
 		}

@@ -127,7 +127,7 @@ func (u *update) try(ctx context.Context) (storedGroup, error) {
 func (u *update) read(ctx context.Context, span model.Span) (err error) {
 	for _, m := range u.old.Months {
 		if u.months[m.From] == nil && !span.Intersect(model.Span{From: m.From, To: m.From + monthLength}).Empty() {
-			if u.months[m.From], err = getJSON[month](ctx, u.shelf, m.ref); err != nil {
+			if u.months[m.From], err = mendJSON[month](ctx, u.nightWriter, m.ref); err != nil {
 				return err
 			}
 		}

@@ -22,6 +22,8 @@ type Survey struct {
 	found  map[visit][]*Damage
 	// blind has the lost objects that name others.
 	blind map[string]bool
+	// worn, unless it is nil, gathers the lost copies of the indexes that are sound in their other copy.
+	worn map[string]*Damage
 }
 
 // visit is an object, as far as it counts from some horizon on.
@@ -49,14 +51,47 @@ func (s Shelf) Verifier() *Survey {
 func (s *Survey) Lost(ctx context.Context, night Night) ([]*Damage, error) {
 	lost, err := descend(ctx, s, night.Contents, 0, func(all *contents) (next []step) {
 		for _, r := range all.Machines {
-			next = append(next, s.leaf(r))
+			next = append(next, func(ctx context.Context) ([]*Damage, error) { return s.visitIndex(ctx, r, 0, nil) })
 		}
 		for _, r := range all.Groups {
 			next = append(next, func(ctx context.Context) ([]*Damage, error) { return descend(ctx, s, r, 0, s.monthsOf) })
 		}
 		return next
 	})
-	return slices.SortedFunc(slices.Values(lost), func(a, b *Damage) int { return cmp.Compare(a.Object, b.Object) }), err
+	return slices.SortedFunc(slices.Values(lost), byObject), err
+}
+
+// Worn returns, by name, the lost copies of some nights' indexes and roots whose other copy is sound. They cost no reading.
+func (s Shelf) Worn(ctx context.Context, nights []Night) ([]*Damage, error) {
+	survey := s.survey(func(context.Context, ref) error { return nil })
+	survey.worn = map[string]*Damage{}
+	for _, night := range nights {
+		if !night.Twins {
+			continue
+		}
+		if _, err := survey.Lost(ctx, night); err != nil {
+			return nil, err
+		}
+		for _, name := range []string{rootName(night.Name), rootTwinName(night.Name)} {
+			if _, err := s.readRoot(ctx, name); survey.noteWorn(err) != nil {
+				return nil, err
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(survey.worn), byObject), nil
+}
+
+func byObject(a, b *Damage) int { return cmp.Compare(a.Object, b.Object) }
+
+// noteWorn notes a [Damage], and returns any other error.
+func (s *Survey) noteWorn(err error) error {
+	lost, err := asLost(err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, damage := range lost {
+		s.worn[damage.Object] = damage
+	}
+	return err
 }
 
 // step returns what is lost of an object, and of all that it names.
@@ -83,15 +118,37 @@ func (s *Survey) leaf(r ref) step {
 }
 
 func descend[T any](ctx context.Context, s *Survey, r ref, horizon int64, steps func(*T) []step) ([]*Damage, error) {
+	return s.visitIndex(ctx, r, horizon, func(packed []byte) ([]step, error) {
+		index := new(T)
+		if err := unpackJSON(packed, index); err != nil {
+			return nil, err
+		}
+		return steps(index), nil
+	})
+}
+
+// visitIndex reads an index, and takes its steps. Those are nil if it names no objects.
+func (s *Survey) visitIndex(ctx context.Context, r ref, horizon int64, steps func(packed []byte) ([]step, error)) ([]*Damage, error) {
 	return s.once(visit{r.Name, horizon}, func() ([]*Damage, error) {
-		index, err := getJSON[T](ctx, s.shelf, r)
+		packed, err := s.shelf.getIndex(ctx, r)
 		if err != nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.blind[r.Name] = true
+			s.blind[r.Name] = steps != nil
 			return asLost(err)
 		}
-		next := steps(index)
+		if s.worn != nil {
+			_, first := s.shelf.get(ctx, r)
+			_, second := s.shelf.get(ctx, r.twin())
+			err = cmp.Or(s.noteWorn(first), s.noteWorn(second))
+		}
+		if err != nil || steps == nil {
+			return nil, err
+		}
+		next, err := steps(packed)
+		if err != nil {
+			return nil, err
+		}
 		lost := make([][]*Damage, len(next))
 		err = inParallel(ctx, len(next), func(ctx context.Context, i int) (err error) {
 			lost[i], err = next[i](ctx)
