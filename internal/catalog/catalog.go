@@ -48,6 +48,7 @@ type Catalog struct {
 	naming        uint64
 
 	corrected       *correctedIndex // nil if there are no slices
+	hasAliases      bool            // or has had machines whose names have an @
 	hasReplacements bool            // among its metrics
 	declared        *Catalog        // set in a counted one
 }
@@ -145,5 +146,8 @@ func (s *Catalog) ShardSlices() [][]*Slice {
 func (s *Catalog) In(cluster *placement.Cluster) *Catalog {
 	next := *s
 	next.cluster = cluster
+	if s.corrected != nil && s.yieldsHistories() != next.yieldsHistories() {
+		next.corrected, next.naming = new(correctedIndex), newNaming()
+	}
 	return &next
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -80,6 +81,7 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 	next.ancestors = append(slices.Clip(s.ancestors), c.Ancestors...)
 	next.firstDeclared = max(s.firstDeclared, c.FirstDeclared)
 	next.putSpools(c.Spools)
+	next.hasAliases = s.hasAliases || slices.ContainsFunc(c.Machines, func(m *Machine) bool { return strings.Contains(m.Name, "@") })
 	next.hasTargets = s.hasTargets || slices.ContainsFunc(c.Machines, hasTarget)
 	next.noteSummed(c.Machines)
 	next.putMetrics(c.Metrics, c.DroppedMetrics)
@@ -92,7 +94,7 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 	if len(c.Slices)+len(c.Machines)+len(c.Dropped)+len(c.Metrics)+len(c.DroppedMetrics) > 0 {
 		next.corrected = new(correctedIndex)
 	}
-	if s.movesParts(c) || s.touchesDoubles(c, s) || next.touchesDoubles(c, s) {
+	if s.movesParts(c) || s.touchesSeniority(c, &next) || s.touchesDoubles(c, s) || next.touchesDoubles(c, s) {
 		next.naming = newNaming()
 	}
 	return &next

@@ -62,7 +62,10 @@ func (s *Catalog) additionsOverlap(m *Machine) bool {
 	return false
 }
 
-// touchesDoubles tells whether a change of some catalog is of a machine whose additions overlap in this one.
+// hasDoubles tells whether some of a term's targets must yield to others.
+func (s *Catalog) hasDoubles(m *Machine) bool { return s.additionsOverlap(m) || s.targetsOverlap(m) }
+
+// touchesDoubles tells whether a change of some catalog is of a machine that has doubles in this one.
 func (s *Catalog) touchesDoubles(c *Change, of *Catalog) bool {
 	checked := ""
 	isDoubled := func(m *Machine) bool {
@@ -70,7 +73,7 @@ func (s *Catalog) touchesDoubles(c *Change, of *Catalog) bool {
 			return false
 		}
 		checked = m.Name
-		return slices.ContainsFunc(s.Terms(m.Name), s.additionsOverlap)
+		return slices.ContainsFunc(s.Terms(m.Name), s.hasDoubles)
 	}
 	return s.hasTargets && (slices.ContainsFunc(c.Machines, isDoubled) || slices.ContainsFunc(c.Dropped, func(id uint32) bool { return isDoubled(of.MachineByID(id)) }))
 }
@@ -119,22 +122,27 @@ func (s *Catalog) yieldTo(p, later *part) []part {
 // share is a time in which a stream's readings count for a metric, or for the target of that name.
 type share struct {
 	*Stream
-	machine, metric string
-	span            model.Span
+	term   *Machine
+	metric string
+	span   model.Span
 }
 
-// sharesOf returns those of some terms, under the voids of a list.
-func (d *Draft) sharesOf(terms []*Machine, list []Correction) (shares []share) {
-	voids := standingVoids(list)
+// sharesOf returns the shares of some terms, under the voids of a list.
+func (d *Draft) sharesOf(terms []*Machine, list []Correction) []share {
+	return sharesOf(terms, standingVoids(list), d.metricName)
+}
+
+// sharesOf returns the shares of some terms under some standing voids, the latest first.
+func sharesOf(terms []*Machine, voids []Correction, metricName func(uint32) string) (shares []share) {
 	for _, m := range terms {
 		for i := range m.Streams {
-			s, name := Source{Machine: m, Stream: &m.Streams[i]}, d.metricName(m.Streams[i].Metric)
+			s, name := Source{Machine: m, Stream: &m.Streams[i]}, metricName(m.Streams[i].Metric)
 			life, hiding := model.Span{From: max(s.Start, s.Admitted()), To: s.End}, voids
 			if at := slices.IndexFunc(voids, func(c Correction) bool { return c.By == name }); at >= 0 {
 				name, life, hiding = voids[at].Metric, life.Intersect(voids[at].Span), voids[:at]
 			}
 			for _, span := range unvoided(life, hiding, name, s.Period) {
-				shares = append(shares, share{s.Stream, m.Name, name, span})
+				shares = append(shares, share{s.Stream, m, name, span})
 			}
 		}
 	}
@@ -265,5 +273,5 @@ func errDoubled(s, other *share) error {
 	return conflictf("machine %[1]q: %[2]s would count twice from %[3]s to %[4]s, since %[6]s of %[5]q is the same, and has that time. "+
 		"Import such rows under that machine's name, or first void the one that is not to count, as in: "+
 		"lacuna machines void %[5]s --metric %[6]s --from %[7]d --to %[8]d --reason doubled --yes",
-		s.machine, s.metric, spell(both.From), spell(both.To), other.machine, other.metric, both.From, both.To)
+		s.term.Name, s.metric, spell(both.From), spell(both.To), other.term.Name, other.metric, both.From, both.To)
 }

@@ -134,13 +134,23 @@ func (r *restorer) placeTerm(ctx context.Context, term client.Machine, homes []s
 	}
 	if r.wasPlanned(term) {
 		r.leaveOut(term, homes[0])
-		return homes[0], nil
+		return homes[0], r.coverEarlyStreams(ctx, term, homes[0])
 	}
 	alias := placed{terms{term}, terms{term}.alias()}
 	if !r.maySplit(term.Name) && !slices.Contains(homes, alias.as) {
 		return "", errOvertaken
 	}
-	return alias.as, r.join(ctx, wire.Restore{}, alias)
+	if err := r.join(ctx, wire.Restore{}, alias); err != nil {
+		return alias.as, err
+	}
+	return alias.as, r.claim(ctx, homes[0], r.listed[term.Name])
+}
+
+// claim gives a machine of the archive the identities of one of the backup, even if it takes none of its terms. So the
+// archive knows that the alias is no second machine.
+func (r *restorer) claim(ctx context.Context, home string, m terms) error {
+	step := wire.Restore{Identities: map[string][]string{home: r.identities(m)}}
+	return r.step(ctx, step, client.Machine{Name: home, Term: r.target.machines[home].last().Term})
 }
 
 // leaveOut passes over a term that was only planned at the backup, and that the archive's readings have overtaken.
