@@ -22,7 +22,8 @@ type Correction struct {
 	Reason string `json:"reason,omitempty"`
 	// By names the machine's stream that counts in place of the voided one. See [ReplacementPrefix].
 	By string `json:"by,omitempty"`
-	// Match is that of a void, if it names a site or a label. The void ends at a new term that does not pass it.
+	// Match is what a void asks of sites and labels. The void ends at a new term that does not pass it. Every term passes that
+	// of a void by name, and the voids of earlier versions may have none.
 	Match string `json:"match,omitempty"`
 	// Token is the name of the token with which it was made, if any. Answers leave it out.
 	Token string `json:"token,omitempty"`

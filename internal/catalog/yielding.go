@@ -221,7 +221,7 @@ func (s *Catalog) yieldToSenior(p *part, senior *share) []part {
 		rest.Target = new(*p.Target)
 		rest.Target.LeftOut = slices.Sorted(slices.Values(append(shared, p.Target.LeftOut...)))
 	} else {
-		rest.storedAs, rest.isPart, rest.Waiting, rest.Stranded, rest.Vouched, rest.Corrected = 0, true, 0, 0, 0, nil
+		rest.makeTail()
 	}
 	return append(parts, rest)
 }

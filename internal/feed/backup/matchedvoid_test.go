@@ -1,9 +1,13 @@
 package backup
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestARestoredVoidBySiteEndsWhereItsMachineHasLeft(t *testing.T) {
@@ -17,4 +21,73 @@ func TestARestoredVoidBySiteEndsWhereItsMachineHasLeft(t *testing.T) {
 	rebuilt.declare(client.Machine{Name: "n1", Term: 2, Since: new(day(1)), Site: "troon"})
 	rebuilt.write("n1", 1, 1, 2)
 	rebuilt.restore(backUp(t, old.Client)).expect("", 1, once)
+}
+
+// oldVoid returns an archive in which n1 has a void without an end, as an earlier version stored one.
+func oldVoid(t *testing.T) (story, string) {
+	old := newStory(t)
+	old.run("n1", 0, 1)
+	void, err := old.Void(t.Context(), client.Void{Match: `{site="ayr"}`, Reason: "a trial"})
+	check(t, err)
+	return newStory(t).restore(rewriteMachines(t, backUp(t, old.Client), func(m *client.Machine) { m.Corrections[0].Match = "" })), void.Corrections[0].ID
+}
+
+func (s story) moveToTroon() {
+	s.declare(client.Machine{Name: "n1", Term: 2, Since: new(day(1)), Site: "troon"})
+	s.declare(hourly("n2", "troon", new(day(0)), 64))
+	s.write("n2", 0, 0, 2)
+	run := eights("n1", day(1), 24)
+	run.Epoch, run.Belief = day(1), wire.AnyHold
+	write(s.T, s.Client, client.Write{Runs: []client.Run{run}})
+}
+
+func TestAMoveUnderAVoidWithoutAMatchIsUnknownUntilSomebodyDecides(t *testing.T) {
+	t.Parallel()
+	const undecided, both = "8..72 of 24", "16..16 of 48"
+	for _, step := range []struct {
+		want   string
+		decide func(s story, first, second string) error
+	}{
+		{both, func(s story, _, second string) error {
+			_, err := s.Reverse(s.Context(), client.Reversal{ID: second})
+			s.expect("", 0, once)
+			return err
+		}},
+		{once, func(s story, _, _ string) error {
+			_, err := s.Void(s.Context(), client.Void{Match: client.MatchMachines("n1"), Reason: "it follows"})
+			return err
+		}},
+		{both, func(s story, first, _ string) error {
+			_, err := s.Reverse(s.Context(), client.Reversal{ID: first})
+			s.expect("", 0, both)
+			return err
+		}},
+	} {
+		t.Run(step.want, func(t *testing.T) {
+			t.Parallel()
+			s, first := oldVoid(t)
+			s.moveToTroon()
+			s.expect("", 0, once)
+			s.expect("", 1, undecided)
+			newStory(t).restore(backUp(t, s.Client)).expect("", 1, undecided)
+			answer, err := s.Query(t.Context(), client.Query{Metric: "jobs", From: day(1) + model.Hour, To: day(2)})
+			check(t, err)
+			named := slices.IndexFunc(answer.Corrections, func(c client.Correction) bool { return strings.Contains(c.Reason, "reverse this one") })
+			if named < 0 {
+				t.Fatalf("the answer names %+v", answer.Corrections)
+			}
+			check(t, step.decide(s, first, answer.Corrections[named].ID))
+			s.expect("", 1, step.want)
+		})
+	}
+}
+
+func TestAVoidByNameFollowsItsMachine(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	s.run("n1", 0, 1)
+	_, err := s.Void(t.Context(), client.Void{Match: client.MatchMachines("n1"), Reason: "a test machine"})
+	check(t, err)
+	s.moveToTroon()
+	s.expect("", 1, once)
 }
