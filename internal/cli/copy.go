@@ -27,6 +27,7 @@ type copyCmd struct {
 	To               string   `default:"now-1m" placeholder:"TIME" help:"End of the range, not included (default: ${default})."`
 	KeptAll          bool     `help:"Say that the old archive has every selected sample of its scrapes, even where no count proves that."`
 	Thinned          bool     `help:"Say that the old archive was downsampled, so that it has fewer scrapes than --interval says. The time between them stays unknown."`
+	SameSelectors    bool     `help:"Say that a relay or an agent has scraped that time under these very selectors, so a series that its scrapes lack was really absent."`
 	SourceUser       string   `placeholder:"NAME" help:"The user for the old archive."`
 	SourceSecretFile string   `placeholder:"FILE" help:"File with that user's password, or without one a bearer token."`
 	SourceCA         string   `name:"source-ca" placeholder:"FILE" help:"The old archive's CA certificate, in PEM."`
@@ -39,7 +40,8 @@ func (c *copyCmd) Run(ctx context.Context, console *Console) error {
 	}
 	bar := &stageBar{out: console.Err}
 	o := movein.Options{
-		Relay: c.Relay.cfg, Site: c.Relay.Site, Labels: c.Relay.Label, KeptAll: c.KeptAll, Thinned: c.Thinned, DryRun: c.Relay.DryRun, Progress: bar.begin,
+		Relay: c.Relay.cfg, Site: c.Relay.Site, Labels: c.Relay.Label, KeptAll: c.KeptAll, Thinned: c.Thinned, SameSelectors: c.SameSelectors,
+		DryRun: c.Relay.DryRun, Progress: bar.begin,
 	}
 	if !isTerminal(console.Err) {
 		o.Progress = progressLines(console.Err)

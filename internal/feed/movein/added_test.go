@@ -110,12 +110,17 @@ func TestALaterCopyAddsMetrics(t *testing.T) {
 			s.offset = 7000
 			s.scraped(node, "11111111")
 			s.series(`jobs{account="passing",`+node+"}", "  22x")
+			s.SameSelectors = true
 			s.copy()
 			s.shows("jobs", "", "11111111")
+			s.SameSelectors = false
 			s.series(`jobs{account="b",`+node+"}", "22222222")
 			s.refused(`lack jobs{account="b"}`)
 			s.shows("jobs", "", "1???????")
 		},
+		"one-scrape-of-a-series-beside-a-relay":    briefSeries("   2x", "111???11"),
+		"two-scrapes-of-a-series-beside-a-relay":   briefSeries("   22x", "111????1"),
+		"three-scrapes-of-a-series-beside-a-relay": briefSeries("  222x", "11?????1"),
 		"one-level-in-the-slot-of-a-new-label": func(s *story) {
 			s.scraped(node, "1234")
 			s.scraped(node+`,rack="y"`, "    56")
@@ -212,4 +217,18 @@ func TestALaterCopyAddsMetrics(t *testing.T) {
 			s.never("jobs", 8, "02")
 		},
 	})
+}
+
+// briefSeries is a story in which a relay's own scrapes lack a series that the old archive has for a moment.
+func briefSeries(picture, want string) func(*story) {
+	return func(s *story) {
+		s.KeptAll = true
+		s.relayed(map[string]string{"job": "node"}, "11111111")
+		s.offset = 7000
+		s.scraped(node, "11111111")
+		s.series(`jobs{account="b",`+node+"}", picture)
+		s.refused(`lack jobs{account="b"}`)
+		s.shows("jobs", "", want)
+		s.shows("jobs", `account="a"`, "11111111")
+	}
 }

@@ -325,17 +325,41 @@ var storiesOfLabels = map[string]func(*story){
 		}
 		s.shows("jobs", both, "11111111")
 	},
-	"label-of-a-series": func(s *story) {
+	"label-of-a-series-is-not-passed": func(s *story) {
 		s.Relay.PassLabels = []string{"account"}
+		s.relayed(map[string]string{"job": "node"}, "2222")
 		s.scraped(node, "2222")
 		s.copy()
-		s.shows("up", `account="a"`, "1111")
+		s.shows("jobs", "", "2222")
 	},
-	"label-of-a-series-goes": func(s *story) {
-		s.Relay.PassLabels = []string{"account"}
-		s.scraped(node, "2202FFFFFFFFFF22000000000000")
+	"several-sites": func(s *story) {
+		s.scraped(node+`,site="HOST"`, "1111")
+		s.scraped(neighbour+`,site="troon"`, "2222")
+		s.refused("--one-site")
+		s.copyOf(fmt.Sprintf(`jobs{site=%q}`, s.Site))
+		s.shows("jobs", "", "1111")
+		s.Relay.OneSite = true
+		s.copyOf("jobs")
+		s.shows("jobs", "", "3333")
+	},
+	"several-sites-of-a-stream": func(s *story) {
+		s.rules("jobs")
+		s.series(`jobs{site="ayr",`+node+"}", "1111")
+		s.series(`jobs{site="troon",`+neighbour+"}", "2222")
+		s.refused("--one-site")
+	},
+	"several-sites-without-an-up": func(s *story) {
+		s.series(`jobs{site="ayr",`+node+"}", "1111")
+		s.series(`jobs{site="troon",`+neighbour+"}", "2222")
+		s.refused("--one-site")
+	},
+	"an-exporters-own-sites": func(s *story) {
+		s.KeptAll = true
+		s.series(`up{`+node+"}", " 1111")
+		s.series(`jobs{site="a.example",`+node+"}", "11111")
+		s.series(`jobs{site="b.example",`+node+"}", "22222")
 		s.copy()
-		s.shows("up", `account="a"`, "1111000000000011000000000000")
+		s.shows("jobs", "", "?3333")
 	},
 	"wrong-label-is-mended": func(s *story) {
 		s.rules("jobs")

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -21,10 +20,8 @@ import (
 const (
 	// comparedAtOnce is how many saved scrapes are read at a time.
 	comparedAtOnce = 256
-	// fewestMisses is how many scrapes by another clock must lack a series, since it may be gone for a moment.
-	fewestMisses = 3
-	// longMiss is how many in a row must lack one that others have before and after.
-	longMiss = 16
+	// joinedWithin is how many intervals apart two misses may lie, and share a tail.
+	joinedWithin = 16
 	// mostStretches is how many tails a source gets.
 	mostStretches = 16
 	// mostLabels is the archive's limit on those of a target.
@@ -73,88 +70,100 @@ func (c *contents) turnTo(list scrape.List, t *client.Target) bool {
 // audit compares a window of a source's saved scrapes with the whole ones of the old archive.
 type audit struct {
 	*home
-	old                  []event
+	old []event
+	// isSelectedAlike is [Options.SameSelectors].
+	isSelectedAlike bool
+	// saved is the scrape in hand, and before and after are the old archive's around it.
 	saved, before, after contents
-	// absent has the indexes of the series of before that saved lacks.
-	absent []int
-	// misses has the scrapes that lack each series, and seen the time from the first that has it to the last.
+	// previous has the series of the saved scrape before, which has the time previousTime.
+	previous     map[scrape.Series]bool
+	previousTime int64
+	// absentBefore and absentAfter have the indexes of the series of before and of after that saved lacks.
+	absentBefore, absentAfter []int
+	// misses has the scrapes that lack each series.
 	misses map[scrape.Series][]miss
-	seen   map[scrape.Series]model.Span
-	// alike is the time of those that have had the list of saved.
-	alike model.Span
 }
 
-// miss is a saved scrape that lacks a series. If it isExact, the old archive has that at the very time, and otherwise on both sides.
+// miss is a saved scrape that lacks a series, which the old archive has before it, after it, or at that very time.
 type miss struct {
-	time    int64
-	isExact bool
+	time          int64
+	before, after bool
+	// isNearby says that the saved scrape before or after has the series. Two scrapers meet its coming and going at their own turns.
+	isNearby bool
 }
 
-func (a *audit) noteSeen() {
-	for _, name := range a.saved.names {
-		a.seen[name] = hull(a.seen[name], a.alike)
+func (c *contents) lackedBy(other *contents, indexes []int) []int {
+	for i, name := range c.names {
+		if !other.has[name] {
+			indexes = append(indexes, i)
+		}
 	}
-	a.alike = model.Span{}
+	return indexes
 }
 
 func (a *audit) take(t int64, saved scrape.Scrape) {
+	isNew := a.saved.turnTo(saved.List, a.Target)
+	defer func() { a.previous, a.previousTime = a.saved.has, t }()
+	for i := 0; i < len(a.saved.names) && isNew; i++ {
+		if misses := a.misses[a.saved.names[i]]; len(misses) > 0 && misses[len(misses)-1].time == a.previousTime {
+			misses[len(misses)-1].isNearby = true
+		}
+	}
 	earlier := within(a.old, model.Span{From: t - 2*a.interval, To: t + 1})
 	later := within(a.old, model.Span{From: t, To: t + 2*a.interval})
 	if len(earlier) == 0 || len(later) == 0 {
+		a.before, a.after = contents{}, contents{}
 		return
 	}
 	before, after := earlier[len(earlier)-1], later[0] // of one time, they are the last twin's and the first's
-	if saved.List != a.saved.list {
-		a.noteSeen()
+	if a.before.turnTo(before.scrape.List, a.Target) || isNew {
+		a.absentBefore = a.before.lackedBy(&a.saved, a.absentBefore[:0])
 	}
-	a.alike = hull(a.alike, model.Span{From: t, To: t + 1})
-	if isNew := a.saved.turnTo(saved.List, a.Target); a.before.turnTo(before.scrape.List, a.Target) || isNew {
-		a.absent = a.absent[:0]
-		for i, name := range a.before.names {
-			if !a.saved.has[name] {
-				a.absent = append(a.absent, i)
-			}
+	if a.after.turnTo(after.scrape.List, a.Target) || isNew {
+		a.absentAfter = a.after.lackedBy(&a.saved, a.absentAfter[:0])
+	}
+	isExact := before.time == t
+	if !isExact && a.isSelectedAlike {
+		return
+	}
+	note := func(side *contents, values []float64, i int) {
+		name := side.names[i]
+		m := miss{time: t, before: a.before.has[name], after: a.after.has[name], isNearby: a.previous[name]}
+		mayBeRelabelled := !isExact && a.saved.counts[name.Metric()] >= side.counts[name.Metric()]
+		if (!isExact || m.before && m.after) && !mayBeRelabelled && scrape.IsKnown(values[i]) { // a VictoriaMetrics drops other values
+			a.misses[name] = append(a.misses[name], m)
 		}
 	}
-	if len(a.absent) > 0 {
-		a.after.turnTo(after.scrape.List, a.Target)
+	for _, i := range a.absentBefore {
+		note(&a.before, before.scrape.Values, i)
 	}
-	for _, i := range a.absent {
-		name := a.before.names[i]
-		mayBeRelabelled := before.time != t && a.saved.counts[name.Metric()] >= a.before.counts[name.Metric()]
-		if a.after.has[name] && !mayBeRelabelled && scrape.IsKnown(before.scrape.Values[i]) { // a VictoriaMetrics drops other values
-			a.misses[name] = append(a.misses[name], miss{t, before.time == t})
+	for _, i := range a.absentAfter {
+		if !a.before.has[a.after.names[i]] {
+			note(&a.after, after.scrape.Values, i)
 		}
 	}
 }
 
-// wasLeftOut tells whether a series' misses are more than those of two scrapers that meet its coming and going at their own turns.
-func (a *audit) wasLeftOut(name scrape.Series) bool {
-	misses, near, elsewhere := a.misses[name], a.seen[name], 0
-	if !near.Empty() {
-		near = model.Span{From: near.From - cadence.Hold(a.interval), To: near.To + cadence.Hold(a.interval)}
-	}
-	for i, m := range misses {
-		if !near.Contains(m.time) {
-			if elsewhere++; m.isExact || elsewhere == fewestMisses {
-				return true
-			}
-		}
-		if i >= longMiss && m.time-misses[i-longMiss].time < (longMiss+1)*a.interval {
+// mayBeLeftOut tells whether the saved scrapes have passed over a series: one lacks it where the old archive has it on both sides,
+// or two do that lie around a scrape with it. Nothing tells whether it was not selected, or lived only between them.
+func mayBeLeftOut(misses []miss) bool {
+	var cameAfter bool
+	for _, m := range misses {
+		if !m.isNearby && m.before && (m.after || cameAfter) {
 			return true
 		}
+		cameAfter = m.after && !m.isNearby
 	}
 	return false
 }
 
 func (a *audit) finish() {
-	a.noteSeen()
 	for name, misses := range a.misses {
-		if !a.wasLeftOut(name) {
+		if !mayBeLeftOut(misses) {
 			continue
 		}
 		for from, i := 0, 0; i < len(misses); i++ {
-			if i+1 == len(misses) || misses[i+1].time-misses[i].time > longMiss*a.interval {
+			if i+1 == len(misses) || misses[i+1].time-misses[i].time > joinedWithin*a.interval {
 				a.shortfall.add(name, model.Span{From: misses[from].time, To: misses[i].time + 1}.Whole(int64(a.Period)))
 				from = i + 1
 			}
@@ -165,7 +174,7 @@ func (a *audit) finish() {
 // auditSaved notes what the window's saved scrapes of an outlet lack.
 func (w *window) auditSaved(ctx context.Context, o *outlet, eventsIn map[*home][]event) error {
 	for _, h := range o.homes {
-		a := audit{home: h, old: wholeOnes(eventsIn[h]), misses: map[scrape.Series][]miss{}, seen: map[scrape.Series]model.Span{}}
+		a := audit{home: h, old: wholeOnes(eventsIn[h]), misses: map[scrape.Series][]miss{}, isSelectedAlike: w.SameSelectors}
 		if len(a.old) == 0 {
 			continue
 		}
@@ -251,6 +260,7 @@ func (j *job) planShortfall(o *outlet, h *home) error {
 	}
 	target, _ := split(h.name)
 	return fmt.Errorf("the saved scrapes of %s on %s lack %.200s, and take no more series of a metric, so such series are unknown between %s and %s\n"+
-		"  to do without them, void that tail, %s/%s…; to get them, also void that target, and copy the machine under another name with --machine-name",
+		"  to do without them, void that tail, %s/%s…; to get them, also void that target, and copy the machine under another name with --machine-name\n"+
+		"  if they were scraped by another clock under these very selectors, nothing is lacking: void the tail, and give --same-selectors from now on",
 		h.name, h.machine, f.example.String(), spell(f.spans[0].From), spell(f.spans[len(f.spans)-1].To), target, leftOutReport)
 }

@@ -19,12 +19,12 @@ type exporter struct {
 	// runs are by their beginning, and fresh are those of the day that is being surveyed.
 	runs, fresh []run
 	lives       []*life
-	// own has each --pass-label that only its series have.
-	own witness
+	// sites has the values of the label site on its selected series that have no up.
+	sites map[string]bool
 }
 
 func newExporter(a address) *exporter {
-	return &exporter{address: a, identities: map[string]*identity{}, own: witness{}}
+	return &exporter{address: a, identities: map[string]*identity{}, sites: map[string]bool{}}
 }
 
 // identity is a target under one set of labels, whichever twin scraped it.

@@ -44,6 +44,8 @@ type Options struct {
 	KeptAll bool
 	// Thinned says that it has fewer scrapes than were taken, so that a slower pace is no mistake in the interval.
 	Thinned bool
+	// SameSelectors says that the archive's scrapes were saved under these selectors, so a series that they lack was absent.
+	SameSelectors bool
 	// DryRun judges everything, and changes nothing.
 	DryRun bool
 	// Progress is told of each stage, and returns what is told of the work done in it, by one caller at a time.
@@ -129,6 +131,8 @@ type job struct {
 	began                  int64
 	ups                    map[address]*exporter
 	overridden, tellsApart map[jobLabel]bool
+	// sites has the values of the label site on the selected targets and streams.
+	sites map[string]bool
 	// metrics has the selected ones of some jobs.
 	metrics map[string][]string
 

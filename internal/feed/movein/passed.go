@@ -2,7 +2,6 @@ package movein
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"math"
 	"slices"
@@ -34,58 +33,8 @@ func byTime(a, b sighting) int {
 	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.value, b.value))
 }
 
-// surveyOwnLabels finds each --pass-label that an exporter's selected series have, and its up has not had.
-func (j *job) surveyOwnLabels(ctx context.Context, e *exporter, day model.Span) error {
-	for _, name := range j.Relay.PassLabels {
-		if up := j.ups[e.address]; up == nil || slices.ContainsFunc(up.runs, func(r run) bool { return r.Labels[name] != "" }) {
-			continue
-		}
-		err := j.old.Read(ctx, j.at(e.address, unequal(name, "")), day, func(s *origin.Series) error {
-			if s.Samples = slices.DeleteFunc(s.Samples, origin.Sample.IsMarker); j.isSelected(s) {
-				e.own.sight(name, s.Label(name), j.presences(s))
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // labelLag is for how long a relay lets a machine keep a label that no series shows.
 func (j *job) labelLag() int64 { return 2*time.Minute.Milliseconds() + 4*j.interval }
-
-// sightOwnLabelsGone finds where such a label went away: at the first whole scrape of a long time without it.
-func (j *job) sightOwnLabelsGone(ctx context.Context, e *exporter) error {
-	for _, name := range j.Relay.PassLabels {
-		var shown []model.Span
-		for _, s := range e.own.of(name) {
-			shown = append(shown, s.Span)
-		}
-		if len(shown) == 0 {
-			continue
-		}
-		since := model.Span{From: shown[0].From, To: e.lives[len(e.lives)-1].last + 1}
-		for _, gap := range model.Subtract([]model.Span{since}, model.Union(shown, math.MaxInt)) {
-			var first int64
-			err := j.viewAll(ctx, e, model.Span{From: gap.From, To: gap.To - j.labelLag()}, func(views []*view) bool {
-				for _, v := range views {
-					if at := slices.IndexFunc(v.events, event.isWhole); at >= 0 {
-						first = least(first, v.events[at].time)
-					}
-				}
-				return first == 0
-			})
-			if err != nil {
-				return err
-			} else if first != 0 {
-				e.own.sight(name, "", []model.Span{{From: first, To: gap.To}})
-			}
-		}
-	}
-	return nil
-}
 
 func (w witness) sight(name, value string, spans []model.Span) {
 	l := label{name, strings.TrimSpace(value)}
@@ -127,11 +76,6 @@ func (j *job) sightings(m *machine, name string) (seen []sighting) {
 	for given := range m.spellings {
 		for _, w := range j.witnesses[given] {
 			seen = append(seen, w.of(name)...)
-		}
-	}
-	for i, l := range m.lives {
-		if i == 0 || m.lives[i-1].of != l.of {
-			seen = append(seen, l.of.own.of(name)...)
 		}
 	}
 	for _, s := range m.streams {

@@ -47,6 +47,7 @@ func (j *job) sightStream(rule *relay.Rule, series *origin.Series) error {
 	return j.see(machine, series, func() *pace {
 		s := j.stream(streamKey{machine, rule})
 		s.span, s.from[j.addressOf(series)] = hull(s.span, spanOf(series.Samples)), true
+		j.sites[series.Label(siteLabel)] = true
 		for _, name := range j.Relay.PassLabels {
 			s.passed.sight(name, series.Label(name), j.presences(series))
 		}

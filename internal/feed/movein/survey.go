@@ -115,6 +115,9 @@ func (j *job) survey(ctx context.Context, until int64) error {
 		return errors.New("the old archive has nothing that is selected in that time: " +
 			"check the selectors, its retention, --from, and --to, which is a minute ago by default")
 	}
+	if err := j.checkOneSite(); err != nil {
+		return err
+	}
 	for _, e := range j.exporters {
 		e.findLives()
 		for _, l := range e.lives {
@@ -126,16 +129,13 @@ func (j *job) survey(ctx context.Context, until int64) error {
 				}
 			}
 		}
-		if err := j.sightOwnLabelsGone(ctx, e); err != nil {
-			return err
-		}
 	}
 	return j.expectStreams(ctx)
 }
 
 func (j *job) surveyDays(ctx context.Context, days []model.Span) error {
 	j.exporters, j.streams, j.witnesses = map[address]*exporter{}, map[streamKey]*stream{}, map[string]map[address]witness{}
-	j.ups = map[address]*exporter{}
+	j.ups, j.sites = map[address]*exporter{}, map[string]bool{}
 	advance := j.Progress("finding targets", int64(len(days)))
 	for _, day := range days {
 		if err := j.surveyDay(ctx, day); err != nil {
@@ -187,6 +187,7 @@ func (j *job) surveyDay(ctx context.Context, day model.Span) error {
 		return j.see(target.Machine, s, func() *pace {
 			firstUp[a] = min(cmp.Or(firstUp[a], day.To), s.Samples[0].Time)
 			j.exporter(a).sight(target, s, j.interval)
+			j.sites[s.Label(siteLabel)] = true
 			return &j.exporter(a).identity(target).pace
 		})
 	})
@@ -198,9 +199,6 @@ func (j *job) surveyDay(ctx context.Context, day model.Span) error {
 	}
 	for a := range firstUp {
 		j.exporters[a].joinRuns()
-		if err := j.surveyOwnLabels(ctx, j.exporters[a], day); err != nil {
-			return err
-		}
 	}
 	for i := range j.Relay.Rules {
 		rule := &j.Relay.Rules[i]
@@ -269,6 +267,7 @@ func (j *job) surveyWithoutUp(ctx context.Context, day model.Span, firstUp map[a
 				target := j.namer.Implied(s.Labels)
 				return j.see(target.Machine, s, func() *pace {
 					j.exporter(a).sightWithoutUp(target, s)
+					j.exporter(a).sites[s.Label(siteLabel)] = true
 					return &j.exporter(a).identity(target).pace
 				})
 			})
