@@ -29,7 +29,12 @@ func oldVoid(t *testing.T) (story, string) {
 	old.run("n1", 0, 1)
 	void, err := old.Void(t.Context(), client.Void{Match: `{site="ayr"}`, Reason: "a trial"})
 	check(t, err)
-	return newStory(t).restore(rewriteMachines(t, backUp(t, old.Client), func(m *client.Machine) { m.Corrections[0].Match = "" })), void.Corrections[0].ID
+	file := rewriteMachines(t, backUp(t, old.Client), func(m *client.Machine) {
+		for i := range m.Corrections {
+			m.Corrections[i].Match = ""
+		}
+	})
+	return newStory(t).restore(file), void.Corrections[0].ID
 }
 
 func (s story) moveToTroon() {
