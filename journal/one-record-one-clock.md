@@ -86,7 +86,7 @@ In one run the relay gave 503 35 times, and its resident memory peaked at 207 Mi
 
 ## What stays open
 
-- **Samples with times of their own** count in no answer. Prometheus drops a sample whose time has not changed, and sends no stale marker for such a series. So a scrape that had the series and one that lacked it send the same samples. To hold the last value would be a guess, and to give a sample its scrape's time would change it.
+- **Samples with times of their own** count in no answer. Prometheus drops a sample whose time has not changed, and sends no stale marker for such a series. So a scrape that had the series and one that lacked it send the same samples. To hold the last value would be a guess, and to give a sample its scrape's time would change it. [They now join a scrape](samples-between-scrapes.md) whose count then fits.
 - A machine that only ever loses some of its samples, among them all of a plain stream's, is not declared. A filter sends the same bytes.
 - A target's own label `replica` is [left off](bugs/target-label-named-replica-is-dropped.md).
 - A sender that repeats each request until it is taken, and sends in no order of time, can be held up until the hour ends.

@@ -176,8 +176,8 @@ func (v *Verdict) slurmsPresent() []string {
 // slurmsGauges are metrics that an exporter gives for as long as it reaches Slurm, even of an idle cluster.
 var slurmsGauges = []string{"slurm_cpus_total", "slurm_nodes_total", "slurm_nodes_idle", "slurm_scheduler_threads"}
 
-// checkSlurmsSilence is for the exporters that have no health series, and give none of Slurm's metrics when they fail.
-func (v *Verdict) checkSlurmsSilence(record *Record) {
+// showsSlurmsSilence is for the exporters that have no health series, and give none of Slurm's metrics when they fail.
+func (v *Verdict) showsSlurmsSilence(record *Record) bool {
 	key, hasWord := "any slurm_ metric of "+v.report.Target["job"]+" at "+v.report.Target["instance"], false
 	for _, sample := range v.report.Samples {
 		if slices.Contains(slurmsGauges, sample.Series.Metric()) {
@@ -185,8 +185,9 @@ func (v *Verdict) checkSlurmsSilence(record *Record) {
 		}
 		hasWord = hasWord || strings.HasPrefix(string(sample.Series), slurmPrefix)
 	}
-	if !hasWord && record.hadWorked(key, v.report.Time) && len(v.slurmsPresent()) == 0 {
-		v.Causes = append(v.Causes, key)
-		doubtAbsentSlurm(v, Collector{})
+	if hasWord || v.report.Metrics == nil || !record.hadWorked(key, v.report.Time) || len(v.slurmsPresent()) > 0 {
+		return false
 	}
+	v.Causes = append(v.Causes, key)
+	return true
 }

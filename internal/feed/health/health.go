@@ -68,7 +68,7 @@ type Report struct {
 	Target map[string]string
 	// Samples are those that [Checks.Reads], selected or not, and without the labels of the target.
 	Samples []scrape.Sample
-	// Metrics yields the metric of each selected sample.
+	// Metrics yields the metric of each selected sample. It is nil in a report that only serves to make a record.
 	Metrics iter.Seq[string]
 }
 
@@ -121,20 +121,19 @@ func (checks Checks) Judge(r Report, record *Record) Verdict {
 			}
 		}
 	}
+	if v.showsSlurmsSilence(record) {
+		doubts = append(doubts, func() { doubtAbsentSlurm(&v, Collector{}) })
+	}
+	if r.Metrics == nil {
+		return Verdict{}
+	}
 	for _, doubt := range doubts {
 		doubt()
 	}
-	v.checkSlurmsSilence(record)
 	record.prune(seen)
 	v.report, v.working = nil, nil
 	slices.Sort(v.Causes)
 	return v
-}
-
-// Learn adds to a record what some health series show, whatever else their scrape had.
-func (checks Checks) Learn(r Report, record *Record) {
-	r.Metrics = func(func(string) bool) {}
-	checks.Judge(r, record)
 }
 
 // keyOf returns the name under which a record has the collector of a health series.

@@ -30,9 +30,10 @@ func (t *task) judgeHealth(ctx context.Context, e *exporter, views []*view) erro
 	}
 	for _, v := range views {
 		for i, report := range t.healthReports(v, checks) {
-			if v.events[i].verdict == whole {
-				v.events[i].health = checks.Judge(report, t.records[e.address])
+			if v.events[i].verdict != whole {
+				report.Metrics = nil
 			}
+			v.events[i].health = checks.Judge(report, t.records[e.address])
 		}
 	}
 	return nil
@@ -82,7 +83,7 @@ func (t *task) earlierHealth(ctx context.Context, e *exporter, checks health.Che
 			series, err := t.namer.Stripped(target, s.Labels)
 			for i := 0; i < len(s.Samples) && err == nil; i++ {
 				if sample := s.Samples[i]; !sample.IsMarker() {
-					checks.Learn(health.Report{Time: sample.Time, Target: target.Labels, Samples: []scrape.Sample{{Series: series, Value: sample.Value}}}, record)
+					checks.Judge(health.Report{Time: sample.Time, Target: target.Labels, Samples: []scrape.Sample{{Series: series, Value: sample.Value}}}, record)
 				}
 			}
 		}

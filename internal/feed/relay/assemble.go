@@ -22,7 +22,7 @@ import (
 //	it is done with already    the archive is asked whether it has them; if not, the scrape is retracted
 //	not whole in time          they wait for the rest or for a flag, and are then set aside
 const (
-	// They wait for mendWithin after their sender has gone on, and for longMemory if it has not.
+	// They wait for mendWithin after their sender has gone on, for longMemory if it has not, and for as long as it is held back.
 	mendWithin = time.Hour
 )
 
@@ -38,11 +38,14 @@ type assembly struct {
 	homeless map[*view]*member
 	// scrapedMetrics says of those of its strays whether their exporter's scrapes have them.
 	scrapedMetrics map[string]bool
+	// joined has the samples with times of their own that the scrape at hand has.
+	joined map[*member]joining
 }
 
 // assembleDue looks at the gatherings that have grown, or whose time has come.
 func (r *request) assembleDue() {
 	for _, g := range r.due {
+		g.wakeScrapesBeside()
 		for _, before := range g.of.openIn(g.time-3*g.interval, g.time) {
 			if before.lackedOutlet { // it may have one now, and must go first
 				r.due = append(r.due, before)
@@ -93,10 +96,11 @@ func (a *assembly) isHeldUp() bool {
 
 func (a *assembly) hasExpired() bool {
 	patience := patienceAt(a.gathering.interval, mendWithin) + a.Series.LongestEndsAfter()
-	if _, isFull := a.horizons[a.of.address]; a.passed == 0 && !isFull || !a.hasLeft(longestStall.Milliseconds()) {
+	if a.passed == 0 || !a.hasLeft(longestStall.Milliseconds()) {
 		patience += longMemory.Milliseconds()
 	}
-	return a.evicted || a.hasWaited(max(a.passed, a.arrived), patience+1)
+	_, isHeldBack := a.horizons[a.of.address] // the rest may be in the very request that is refused
+	return a.evicted || !isHeldBack && a.hasWaited(max(a.passed, a.arrived), patience+1)
 }
 
 // isWanted tells whether it has any sample that is stored.
@@ -135,7 +139,7 @@ func (a *assembly) assemble() {
 	views, byView := a.attribute(views, a.withoutRetries())
 	a.samples, a.hasLooseParts, a.hasLooseSeries = nil, false, false
 	for _, v := range views {
-		if !a.conclude(v, byView[v]) {
+		if !a.concludeJoined(v, byView[v]) {
 			a.samples, a.waits = append(a.samples, slices.DeleteFunc(byView[v], func(s gathered) bool { return s.isLookalike })...), true
 		}
 	}
@@ -261,7 +265,7 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	}
 	placed, lack := a.place(a.of, v, a.time), a.lackOf(v, samples)
 	switch {
-	case lack == nil && placed && (a.followsLooseSeries(v) || a.awaitsEarlierHealth(v, samples)):
+	case lack == nil && placed && a.followsLooseSeries(v):
 		a.isEarly = true
 		return false
 	case lack == nil && placed && a.withholds(v, v.rule):
@@ -269,7 +273,10 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 			return false
 		}
 		a.setAside(v, a.selected(v, samples))
-	case lack == nil && placed && a.storeScrape(v, samples):
+	case lack == nil && placed && !a.expired && a.mayHaveMoved(v):
+		a.showHole(v, samples)
+		return false
+	case lack == nil && placed && !a.mayHaveMoved(v) && a.storeScrape(v, samples):
 		a.noteWhole(v)
 		a.noteSoundScrape()
 	case a.expired || failed && placed && (a.settled || len(samples) == 0) || v.machine == a.Unnamed && a.settled:

@@ -29,7 +29,7 @@ const (
 	// enough is an earlier release's, which may have counted some samples twice.
 	enough
 	whole
-	// flawed is whole, where the exporter says that a collector of the sum's parts has failed.
+	// flawed is whole, where the exporter says that a collector of the sum's parts has failed, or has given some of them times of their own.
 	flawed
 )
 
@@ -88,7 +88,7 @@ func (a *assembly) tellSums(v *view, samples []gathered) {
 	tell := func(k key) {
 		if !seen[k] && k.rule.Sum && a.mayFeed(k.rule, up.labels) {
 			up.counted = whole
-			if unknown.Covers(k.rule.Name) {
+			if unknown.Covers(k.rule.Name) || a.hasJoinedPart(k) {
 				up.counted = flawed
 			}
 			d := a.deliveryFor(k)

@@ -41,6 +41,16 @@ func (s labelSet) get(name string) string {
 	return ""
 }
 
+// isMalformed tells whether a series lacks a name, or has a label twice in a row. Senders sort their labels.
+func (s labelSet) isMalformed() bool {
+	for i := 1; i < len(s); i++ {
+		if s[i].Name == s[i-1].Name {
+			return true
+		}
+	}
+	return s.get(nameLabel) == ""
+}
+
 func (s labelSet) String() string {
 	pairs := make([]string, len(s))
 	for i, label := range s {
@@ -55,7 +65,6 @@ type sent struct {
 	samples []prompb.Sample
 	// histograms has the time and the sum of each.
 	histograms []prompb.Sample
-	exemplars  int
 }
 
 // at returns one of its samples, or of the histograms that follow them.
@@ -154,7 +163,7 @@ func decodeV1(message []byte, visit func(*sent)) error {
 		if err := ts.Unmarshal(content); err != nil {
 			return err
 		}
-		s = sent{ts.Labels, ts.Samples, s.histograms[:0], len(ts.Exemplars)}
+		s = sent{ts.Labels, ts.Samples, s.histograms[:0]}
 		for i := range ts.Histograms {
 			s.histograms = append(s.histograms, prompb.Sample{Timestamp: ts.Histograms[i].Timestamp, Value: ts.Histograms[i].Sum})
 		}
@@ -192,7 +201,7 @@ func decodeV2(message []byte, visit func(*sent)) error {
 		if err := ts.Unmarshal(content); err != nil {
 			return err
 		}
-		s = sent{s.labels[:0], s.samples[:0], s.histograms[:0], len(ts.Exemplars)}
+		s = sent{s.labels[:0], s.samples[:0], s.histograms[:0]}
 		for i := range ts.Histograms {
 			s.histograms = append(s.histograms, prompb.Sample{Timestamp: ts.Histograms[i].Timestamp, Value: ts.Histograms[i].Sum})
 		}

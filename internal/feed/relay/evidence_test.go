@@ -715,27 +715,6 @@ func TestASeriesKeepsItsLabelsOnADeclaredTarget(t *testing.T) {
 	}
 }
 
-func TestOpenSamplesWithTimesOfTheirOwnCountInNoAnswer(t *testing.T) {
-	t.Parallel()
-	s := newSelector(t, nodetest.Start(t, 3), "n1", "jobs")
-	s.trustDelivery()
-	for slot := 1; slot < 6; slot++ {
-		s.send(slices.Concat(s.samples(s.at(slot)-7000, "", "jobs 8"), s.scrape(s.at(slot), "", "jobs 8")[1:])...)
-		s.pass(interval * time.Millisecond)
-	}
-	s.pass(2 * time.Minute)
-	s.Drained()
-	var found error
-	waittest.Eventually(t, "a hole, or the right total", func() bool {
-		got := s.total("jobs", 2, 3)
-		if !got.Complete {
-			found = errors.New("their time is a hole")
-		}
-		return found != nil || len(got.Series) > 0 && got.Series[0].Lower[0] == 8
-	})
-	knowntest.Open(t, "is a hole", found)
-}
-
 func TestOpenATargetsOwnReplicaLabelIsLeftOff(t *testing.T) {
 	t.Parallel()
 	s := newSelector(t, nodetest.Start(t, 3), "n1", "jobs")

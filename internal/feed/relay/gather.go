@@ -88,8 +88,11 @@ type member struct {
 	scraped, resumed bool
 	// isLookalike says that it stands for a series which is named like a report.
 	isLookalike bool
-	// tellsHealth says that it is among the series by which its exporter tells of failed collectors.
-	tellsHealth bool
+	// sign is set if it is among the series by which its exporter tells of failed collectors.
+	sign *sign
+	// hasOwnTimes says that it has joined a scrape of another time. passedOver counts the whole scrapes that have since done without it.
+	hasOwnTimes bool
+	passedOver  uint8
 }
 
 // gathering is what has come of an instance for one time, and is not done with.
@@ -124,6 +127,8 @@ type gathered struct {
 	value float64
 	// flawed says that it is selected and was refused, so that its scrape is never whole.
 	flawed bool
+	// isCovered says that it belongs to no scrape, and that a stored one shows its metric as unknown.
+	isCovered bool
 }
 
 // reported is a sample of up or its kin. Its value is NaN if it was refused.
@@ -254,7 +259,10 @@ func (r *Relay) selectorsOf(of instanceKey) selection.Set {
 func (r *Relay) member(of *instance, series scrape.Series) *member {
 	m := of.members[series]
 	if m == nil {
-		m = &member{series: series, sums: r.sumsWith(of, series), tellsHealth: r.checks.Reads(series.Metric())}
+		m = &member{series: series, sums: r.sumsWith(of, series)}
+		if r.checks.Reads(series.Metric()) {
+			m.sign = new(sign)
+		}
 		if !strings.HasPrefix(string(series), shortenedPrefix) && series.Metric() != scrape.FailedMetric {
 			m.names = r.selectorsOf(of.instanceKey).Names(series, of.labels())
 		}
@@ -317,6 +325,7 @@ func (r *request) gatherSamples(of *instance, in *incoming) {
 		}
 		if isReal(given) {
 			g.samples = append(g.samples, one)
+			m.sign.see(given)
 			r.countGathered(in, selected, one.flawed || isHistogram)
 		}
 	}
@@ -328,8 +337,7 @@ func (r *request) countGathered(in *incoming, selected, rejected bool) {
 	}
 	r.counts[ignored]--
 	if rejected {
-		r.unwritten.samples += int(one(in.histograms == 0))
-		r.unwritten.histograms += int(one(in.histograms > 0))
+		r.unwritten += int(one(in.histograms == 0))
 	} else {
 		r.count(selectedSeries)
 	}

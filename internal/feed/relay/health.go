@@ -1,11 +1,37 @@
 package relay
 
 import (
-	"slices"
+	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
+
+// sign is what is kept of a health series: its first samples, which may be of scrapes that are not whole.
+type sign struct {
+	// firsts has the time of the earliest 0, and of the earliest 1. isNews says that the machine's record may lack them.
+	firsts [2]int64
+	isNews bool
+}
+
+func (s *sign) see(given prompb.Sample) {
+	if at := int(one(given.Value == 1)); s != nil && given.Value == float64(at) && earlier(s.firsts[at], given.Timestamp) != s.firsts[at] {
+		s.firsts[at], s.isNews = given.Timestamp, true
+	}
+}
+
+// learnFirsts has the machine's record say whether a collector had worked before the scrape at hand.
+func (a *assembly) learnFirsts(v *view, s *sign, series scrape.Series) {
+	if !s.isNews {
+		return
+	}
+	for value, t := range s.firsts {
+		if t != 0 && t != a.time {
+			a.tx.Judge(v.machine, a.checks, health.Report{Time: t, Target: v.labels, Samples: []scrape.Sample{{Series: series, Value: float64(value)}}})
+		}
+	}
+	s.isNews, a.undo = false, append(a.undo, func() { s.isNews = true })
+}
 
 // verdictOn returns what a view's whole scrape does not know, by its exporter's own word.
 func (a *assembly) verdictOn(v *view, samples []gathered) health.Verdict {
@@ -17,10 +43,11 @@ func (a *assembly) verdictOn(v *view, samples []gathered) health.Verdict {
 		}
 	}}
 	for _, s := range samples {
-		if !s.tellsHealth {
+		if s.sign == nil {
 			continue
 		}
 		if series, err := a.strip(a.of, v, s.series.Metric(), labelsOf(s.series)); err == nil {
+			a.learnFirsts(v, s.sign, series)
 			report.Samples = append(report.Samples, scrape.Sample{Series: series, Value: s.value})
 		}
 	}
@@ -29,11 +56,4 @@ func (a *assembly) verdictOn(v *view, samples []gathered) health.Verdict {
 		a.warn("collector", health.Warning, "machine", v.machine, "target", v.identity, "by", verdict.Causes)
 	}
 	return verdict
-}
-
-// awaitsEarlierHealth tells whether a new view's scrape must let an earlier one go first, which may show that a collector has worked.
-func (a *assembly) awaitsEarlierHealth(v *view, samples []gathered) bool {
-	isComing := func(g *gathering) bool { return !g.stuck && g.hasReportOf(v) && !slices.Contains(v.closed, g.time) }
-	return !a.settled && len(v.closed) == 0 && slices.ContainsFunc(a.of.openIn(0, a.time), isComing) &&
-		slices.ContainsFunc(samples, func(s gathered) bool { return s.tellsHealth })
 }

@@ -5,18 +5,19 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
-// expectTotals checks the total of a metric at the scrape of each slot. NaN is one that is not complete.
+// expectTotals checks the total of a metric at the scrape of each slot. NaN is one that is not known.
 func (s selector) expectTotals(metric string, want ...float64) {
 	s.t.Helper()
 	s.Drained()
 	got := slices.Repeat([]float64{math.NaN()}, len(want))
 	for slot := range got {
-		if answer := s.total(metric, slot, slot); answer.Complete && len(answer.Series) > 0 {
+		if answer := s.total(metric, slot, slot); len(answer.Series) > 0 && answer.Series[0].Lower[0] == answer.Series[0].Upper[0] {
 			got[slot] = answer.Series[0].Lower[0]
 		}
 	}
@@ -39,7 +40,7 @@ func TestAFailedCollectorOfASendersTarget(t *testing.T) {
 				s.restart("")
 			}
 			s.expectNothingWaits()
-			s.expectTotals("node_load1", 0, 8, unknown, unknown, unknown, 8)
+			s.expectTotals("node_load1", 0, 8, unknown, unknown, 8, 8)
 			s.expectTotals("node_procs_running", 3, 3, 3, 3, 3, 3)
 		}
 	})
@@ -48,6 +49,7 @@ func TestAFailedCollectorOfASendersTarget(t *testing.T) {
 		s := newSelector(t, cluster, "n2", "node_load1")
 		first := s.scrape(s.at(0), "", works...)
 		s.send(slices.Concat(first[1:], s.scrape(s.at(1), "", fails...))...)
+		s.wait(time.Minute)
 		s.send(first[0])
 		s.expectNothingWaits()
 		s.expectTotals("node_load1", 8, unknown)
@@ -68,7 +70,7 @@ func TestAFailedCollectorOfASendersTarget(t *testing.T) {
 			s.send(s.scrape(s.at(slot), "", append(lines, []string{`node_filesystem_size_bytes{mountpoint="/home"} 2`}[failed:]...)...)...)
 		}
 		s.expectNothingWaits()
-		s.expectTotals("node_filesystem_size_bytes", 3, 3, unknown, unknown, 3)
+		s.expectTotals("node_filesystem_size_bytes", 3, 3, unknown, 3, 3)
 		s.expectTotals("node_filesystem_size_bytes_parts", 3, 3, unknown, 3, 3)
 	})
 }

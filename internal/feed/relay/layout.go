@@ -45,7 +45,9 @@ func (a *assembly) storeScrape(v *view, samples []gathered) bool {
 	for i, m := range v.layout.members {
 		whole.Values[i] = m.value
 	}
-	whole, err := v.selectors.Amend(whole, a.verdictOn(v, samples), &v.target.Target)
+	verdict := a.verdictOn(v, samples)
+	a.passOver(v, &verdict)
+	whole, err := v.selectors.Amend(whole, verdict, &v.target.Target)
 	if err != nil {
 		a.warn("layout", "a scrape cannot be stored, and is a hole", "machine", v.machine, "target", v.outlet.name, "error", err)
 		return false

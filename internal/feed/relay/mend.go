@@ -73,7 +73,7 @@ func (r *Relay) reasonFor(kind obstacleKind) (why, mend string) {
 		return "a series has fallen silent, and nothing says that it has ended. If it has, say when silence means that", ""
 	case countShort:
 		return "fewer samples of a scrape have come than its " + countName + " says. If the sender leaves some out " +
-			"(write_relabel_configs, honor_labels, native histograms, or samples with their own times), say how soon it delivers the rest", wholeAfter
+			"(write_relabel_configs, honor_labels, native histograms, or repeats of samples with their own times), say how soon it delivers the rest", wholeAfter
 	case countLacking:
 		return "a scrape has come without its up or its " + countName + ", so it may lack a series. Have the sender pass on " +
 			"all series of the target. Or, if it loses no part of a scrape, say how soon it delivers all", wholeAfter

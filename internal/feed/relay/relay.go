@@ -363,6 +363,9 @@ func (r *Relay) write(w http.ResponseWriter, req *http.Request) {
 	}
 	r.wasAsked.Store(true)
 	w.Header().Set("X-Prometheus-Remote-Write-Version", "0.1.0")
+	for _, what := range []string{"Samples", "Histograms", "Exemplars"} {
+		w.Header().Set(written(what), "0")
+	}
 	if status, err := r.receive(w, req); err != nil {
 		r.warn(strconv.Itoa(status), "a request was refused", "from", req.RemoteAddr, "status", status, "error", err)
 		http.Error(w, err.Error(), status)
@@ -370,6 +373,10 @@ func (r *Relay) write(w http.ResponseWriter, req *http.Request) {
 	}
 	w.WriteHeader(http.StatusNoContent)
 }
+
+// written names the header that counts what a request has had stored. A sender of version 2.0 takes a success without those
+// for a receiver that did not understand it.
+func written(what string) string { return "X-Prometheus-Remote-Write-" + what + "-Written" }
 
 func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, err error) {
 	interval, err := r.intervalOf(req)
@@ -401,12 +408,7 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 		return http.StatusServiceUnavailable, err // not 429, which senders may give up on
 	}
 	r.watch.warn(r.Log, in.now, in.interval)
-	// A sender of version 2.0 takes a success without these for a receiver that did not understand it.
-	for what, n := range map[string]int{
-		"Samples": in.sent.samples - in.unwritten.samples, "Histograms": in.sent.histograms - in.unwritten.histograms, "Exemplars": in.sent.exemplars,
-	} {
-		w.Header().Set("X-Prometheus-Remote-Write-"+what+"-Written", strconv.Itoa(n))
-	}
+	w.Header().Set(written("Samples"), strconv.Itoa(in.sent.samples-in.unwritten))
 	// Version 2.0 wants an error for any refused sample. In version 1.0 that would say that none was written. Telegraf
 	// sends a batch again for ever after an error, and holds up all that is behind it, so it gets none.
 	usable := in.counts[selectedSeries] > 0 || slices.ContainsFunc(in.deliveries, func(d *delivery) bool { return len(d.samples) > 0 })

@@ -173,7 +173,6 @@ func (r *request) read(message []byte, decode decoder) error {
 		}
 		r.sent.samples += len(s.samples)
 		r.sent.histograms += len(s.histograms)
-		r.sent.exemplars += s.exemplars
 		name, wanted := s.labels.get(nameLabel), false
 		unwritten := 0
 		for _, rule := range r.rulesByName[name] {
@@ -182,11 +181,14 @@ func (r *request) read(message []byte, decode decoder) error {
 				r.sight(s, witness{metric: rule.As})
 			}
 		}
+		if !wanted && s.labels.isMalformed() {
+			r.reject(len(s.samples), "the series %.300v lacks a name, or has a label twice", s.labels)
+			wanted, unwritten = true, len(s.samples)
+		}
 		r.bring(name, s, wanted)
 		r.countSeries(name, s)
 		if wanted {
-			r.unwritten.samples += unwritten
-			r.unwritten.histograms += len(s.histograms)
+			r.unwritten += unwritten
 		} else {
 			r.counts[ignored] += len(s.samples) + len(s.histograms)
 			r.watch.sawUnwanted(name, s.samples)

@@ -26,6 +26,10 @@ func (a *assembly) concludeStrays(v *view, samples []gathered) (done bool) {
 	if !a.settled || !hasSelected(samples) {
 		return a.expired
 	}
+	if !slices.ContainsFunc(samples, func(s gathered) bool { return len(s.names) > 0 && !s.isCovered }) {
+		a.setAside(v, a.selected(v, samples))
+		return true
+	}
 	a.stuck, a.scrapedMetrics = true, map[string]bool{}
 	var hosts []*view
 	byHost := map[*view][]gathered{}
@@ -34,7 +38,14 @@ func (a *assembly) concludeStrays(v *view, samples []gathered) (done bool) {
 			continue
 		}
 		host := a.hostOf(v, s.member)
-		if host != nil && !s.scraped && a.isUnscraped(host, s.member) && !a.awaitsUp(host, s.member) {
+		switch {
+		case host == nil:
+		case s.isCovered || (s.hasOwnTimes || a.isUnscraped(host, s.member)) && a.isStampedStray(host, s.member):
+			host = nil
+		case !a.isUnscraped(host, s.member):
+		case s.scraped && host.target != nil: // the scrapes around it must not pass for all there was
+			a.showHole(host, samples)
+		case !s.scraped && !a.awaitsUp(host, s.member):
 			s.resumed = false
 			a.showUnscraped(host, s.member)
 			host = nil
@@ -122,8 +133,7 @@ func (a *assembly) showUnscraped(v *view, m *member) {
 			a.of.unscraped[metric] = targetRule(name, spool.NewTarget(labels, profile))
 		}
 		a.warn("unscraped", "a selected series comes between its target's scrapes, as that of a recording rule does, so its metric is unknown: "+
-			"leave it out of --series or relay it with --metric, and end the stream that stands for it. "+
-			"If its exporter stamps it, as cAdvisor does, give the sender honor_timestamps: false",
+			"leave it out of --series or relay it with --metric, and end the stream that stands for it",
 			"machine", v.machine, "series", m.series, "stream", name)
 		a.deliveryFor(key{v.machine, a.of.unscraped[metric]}).noteRan(model.Span{From: max(a.time-2*a.gathering.interval, min(v.first, a.time)), To: a.time + 1})
 	}

@@ -32,9 +32,9 @@ var outcomeNames = [...]string{"taken", "ignored", "stale", "old", "spare", "sum
 type tally struct {
 	counts [len(outcomeNames)]int
 	// sent counts all that the request has.
-	sent struct{ samples, histograms, exemplars int }
-	// unwritten counts those of them that were refused.
-	unwritten struct{ samples, histograms int }
+	sent struct{ samples, histograms int }
+	// unwritten counts the samples that were refused. No histogram is ever written.
+	unwritten int
 	// reasons holds the first refusal of each kind, by its format.
 	reasons map[string]error
 	// rejected counts the refused samples that were unusable in themselves, and rejection is the first.

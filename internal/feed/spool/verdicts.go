@@ -75,6 +75,7 @@ func (s *Spool) savedOf(l *loan) *acknowledged {
 // takeBack ends the loan of a bundle, and says when the backlog lane is to look at it again.
 func (s *Spool) takeBack(e edit) {
 	delete(s.lent, e.id)
+	delete(s.parked, e.id) // an inquiry may have left samples to set aside
 	s.noteInquiries(e.id, e.kept)
 	s.noteStalled(e)
 	held := 0
