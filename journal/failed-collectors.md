@@ -31,7 +31,7 @@ File systems do get NaN: the series of a mount that cannot be read are known to 
 ## Which metrics are a collector's
 
 - **node_exporter** has a table, checked against release 1.5 and the sources of December 2026. A collector that is not in it is taken to give `node_NAME_*`.
-- **A text file** may have had any metric, also one that another file has, as with a file for each job. So all but the exporter's own are unknown. To spare the metrics that still have all their former series would be a guess.
+- **A text file** may have had any metric, also one that another file has, as with a file for each job. So all are unknown but those that the scrape has from another collector. The first version spared every name that began like a collector's, and a second reader broke it with `node_btrfs_errors_total`, which is a text file's. To spare the metrics that still have all their former series would be a guess.
 - **Slurm** has dozens of exporters. Five were read. One has a success for each collector, one for each endpoint, one an error beside zeros for all its values, one a count of errors, and one says nothing.
   Forks use one collector's name for other metrics. So a failure covers its collector's metrics by the table, and every `slurm_*` that the scrape lacks and no working collector has.
 
@@ -40,6 +40,12 @@ The tables apply under any selectors. Tying them to the presets would have left 
 ## A collector that has never worked
 
 It makes no hole. The spool keeps for each machine when each collector first worked. With a time in place of a flag, a scrape that is sent again gets the same samples, and so retracts nothing.
+That first version forgot all this with its spool, and so at the upgrade: an exact 10 for 30, for as long as the collector failed. Now the spool asks the archive which metrics it has of the machine, once for each collector that fails when
+it is first heard of. The machine's scrapes wait for that answer, and are retracted if it says that the collector had worked. Marking them beforehand and taking the marks off later would be narrower, but every machine has such collectors,
+and each of its first scrapes would be rewritten. An exporter of Slurm that gives no word at all, and is already silent when a spool is made, is not asked about.
+
+A text file that is broken for good would hide the failure of another, so each file that has a `node_textfile_mtime_seconds` is remembered too.
+
 A copy learns the same as it goes, and first looks at one hour of the old archive at each fourfold distance before its range, up to two years.
 
 ## Samples with times of their own

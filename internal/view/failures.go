@@ -24,7 +24,7 @@ type Failures struct {
 	retracted []model.Span
 }
 
-// Failures returns those of target i in the reader's span. It returns nil if the target has had none there.
+// Failures returns the failures of target i in the reader's span. It returns nil if the target has had none there.
 func (r *Reader) Failures(ctx context.Context, i int, s *catalog.Source, memory series.Memory) (*Failures, error) {
 	if s.Target == nil || s.Target.Breach(scrape.FailedMetric) == 0 {
 		return nil, nil

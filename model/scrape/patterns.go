@@ -100,7 +100,7 @@ func countSteps(text string) (int, error) {
 	return max(len(text), len(program.Inst)), nil
 }
 
-// matches is for a pattern of a valid profile.
+// matches is false for a pattern that is not valid.
 func matches(text, metric string) bool {
 	switch text {
 	case "":
@@ -109,7 +109,7 @@ func matches(text, metric string) bool {
 		return true
 	}
 	p, _ := compile(text)
-	return p.MatchString(metric)
+	return p.Regexp != nil && p.MatchString(metric)
 }
 
 // Prefix returns how all names begin that a pattern matches.

@@ -2,10 +2,12 @@ package agent_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
 func nodePreset(s *scraper) []string {
@@ -36,6 +38,27 @@ func TestAnExportersOwnWord(t *testing.T) {
 			s.expectTotals("node_memory_MemFree_bytes", "4", "4", "4", "4", "4")
 			s.expectTotals("node_bonding_active", "0", "0", "0", "0", "0")
 			s.expectTotals("up", "1", "1", "1", "1", "1")
+		},
+		"a new spool learns from the archive that a failing collector had worked": func(s *scraper) {
+			const mounts = "\nnode_filesystem_device_error{mountpoint=\"/denied\"} 1\nnode_filesystem_device_error{mountpoint=\"/\"} "
+			s.start(nodePreset(s)...)
+			s.scrape(nodePage(true) + mounts + "0\nnode_filesystem_files{mountpoint=\"/\"} 5")
+			s.spool.Drained()
+			s.dir = s.TempDir()
+			s.flags = func(cfg *spool.Config) { cfg.Replaces = true }
+			s.Link.Down.Store(true)
+			s.start(nodePreset(s)...)
+			s.scrape(nodePage(false) + mounts + "1")
+			s.Link.Down.Store(false)
+			s.spool.Drained()
+			time.Sleep(3 * scrapePeriod * time.Millisecond)
+			s.scrape(nodePage(false) + mounts + "1")
+			s.expectTotals("node_load1", "8", "?", "?")
+			s.expectTotals("node_filesystem_files", "5", "?", "?")
+			s.times = s.times[2:]
+			s.expectTotalsOf("node_filesystem_files", `{mountpoint="/denied"}`, "0")
+			s.expectTotals("node_bonding_active", "0")
+			s.expectTotals("node_memory_MemFree_bytes", "4")
 		},
 		"a health series counts though it is not selected": func(s *scraper) {
 			s.start("node_load1")
@@ -68,4 +91,38 @@ func TestAnExportersOwnWord(t *testing.T) {
 			s.expectTotals("other", "1", "1", "1", "1")
 		},
 	})
+}
+
+// An exporter's collector fails at times, and the source of a stamped series stops, while the agent is restarted and loses its link.
+// Each total is right, and is unknown only where the exporter did not know it.
+func TestBoundsHoldWhatATroubledExporterHad(t *testing.T) {
+	stories := map[string]func(*scraper){}
+	for n := range *lives / 3 {
+		stories[fmt.Sprint(n)] = func(s *scraper) {
+			random := rand.New(rand.NewPCG(31, n))
+			s.start("node_load1", "jobs")
+			var loads, jobs []string
+			var works bool
+			var stamp, stamped int64
+			for tick := range 30 {
+				switch random.IntN(8) {
+				case 0:
+					s.start("node_load1", "jobs")
+				case 1:
+					s.Link.Down.Store(tick > 0 && !s.Link.Down.Load())
+				}
+				works = tick == 0 || works != (random.IntN(4) == 0)
+				if tick == 0 || random.IntN(3) == 0 {
+					stamp, stamped = s.nextTick()-random.Int64N(1000), random.Int64N(9)
+				}
+				s.scrape(fmt.Sprint(nodePage(works), "\njobs ", stamped, " ", stamp))
+				loads = append(loads, map[bool]string{true: "8", false: "?"}[works])
+				jobs = append(jobs, map[bool]string{true: fmt.Sprint(stamped), false: "?"}[s.times[tick]-stamp <= scrapePeriod*3/2])
+			}
+			s.Link.Down.Store(false)
+			s.expectTotals("node_load1", loads...)
+			s.expectTotals("jobs", jobs...)
+		}
+	}
+	playScrapeStories(t, stories)
 }

@@ -171,7 +171,7 @@ func (e *Exporter) addTargets(name string) {
 
 // Result is what one request to an exporter has given.
 type Result struct {
-	// Scrapes has one for each of the targets. If the request has failed, that of the exporter's own series is nil.
+	// Scrapes has a scrape for each target. If the request has failed, the scrape of the exporter's own series is nil.
 	Scrapes []*scrape.Scrape
 	// Stale is a series whose value is unknown, since its own time is not the present, or else empty.
 	Stale scrape.Series

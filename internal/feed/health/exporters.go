@@ -6,17 +6,17 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
-const fileSystemError = "node_filesystem_device_error"
+const fileSystemError, textFileError, textFileTime = "node_filesystem_device_error", "node_textfile_scrape_error", "node_textfile_mtime_seconds"
 
 // Known has the health series of node_exporter and of Slurm's exporters. They apply whichever series are selected.
 var Known = Checks{
 	{Metric: "node_scrape_collector_success", Kind: Success, by: "collector", Doubt: doubtNodeCollector},
-	{Metric: "node_textfile_scrape_error", Kind: Error, Doubt: doubtTextFiles},
+	{Metric: textFileError, Kind: Error, Doubt: doubtTextFiles},
+	{Metric: textFileTime, Kind: presence, by: "file"},
 	{Metric: fileSystemError, Kind: Error, by: "mountpoint", Doubt: doubtFileSystem},
 
 	{Metric: "slurm_up", Kind: Success, Doubt: doubtSlurmCollector},
@@ -32,13 +32,7 @@ var Known = Checks{
 	{Metric: "slurm_account_collect_error", Kind: errorCount, Doubt: doubtAbsentSlurm},
 }
 
-// plainNodeCollectors give the metrics node_NAME and node_NAME_*. So is any taken to that is not listed.
-const plainNodeCollectors = "arp|bcache|bcachefs|bonding|btrfs|buddyinfo|cgroups|cpu_vulnerabilities|dmi|dmmultipath|drbd|drm|edac|entropy|" +
-	"ethtool|fibrechannel|filefd|filesystem|hwmon|infiniband|interrupts|ipvs|kernel_hung|ksmd|lnstat|logind|mountstats|netstat|nfs|nfsd|ntp|" +
-	"nvme|os|pcidevice|perf|pressure|processes|qdisc|rapl|resctrl|schedstat|selinux|slabinfo|sockstat|softirqs|softnet|supervisord|swap|" +
-	"sysctl|systemd|time|timex|udp_queues|uname|vmstat|watchdog|wifi|xfrm|xfs|zfs|zoneinfo"
-
-// nodeMetrics has the patterns of the other collectors, after node_.
+// nodeMetrics has the patterns of collectors, after node_. Any other gives node_NAME and node_NAME_*.
 var nodeMetrics = map[string]string{
 	"boottime":         "boot_time_seconds",
 	"conntrack":        "nf_conntrack_.+",
@@ -52,7 +46,6 @@ var nodeMetrics = map[string]string{
 	"netclass":         "network_(.+_type|carrier.*|device_id|dormant|flags|iface_.+|info|mtu_bytes|net_dev_group|speed_bytes|transmit_queue_length|up)",
 	"netdev":           "network_((receive|transmit)_.+_total|address_info)",
 	"network_route":    "network_route.+",
-	"nvmesubsystem":    "nvme.+",
 	"powersupplyclass": "power_supply_.+",
 	"runit":            "service_.+",
 	"stat":             "(boot_time_seconds|context_switches_total|forks_total|intr_total|procs_.+|softirqs_total)",
@@ -69,18 +62,38 @@ func doubtNodeCollector(v *Verdict, c Collector) {
 	v.Fail(scrape.Failure{Cause: c.Name, Pattern: "node_" + cmp.Or(nodeMetrics[c.Name], regexp.QuoteMeta(c.Name)+"(_.+)?")})
 }
 
-// nodesOwn matches all that node_exporter gives without any text file.
-var nodesOwn = sync.OnceValue(func() string {
-	return "(go|process|promhttp)_.+|node_(exporter_build_info|scrape_collector_.+|textfile_scrape_error|(" + plainNodeCollectors + ")(_.+)?|" +
-		strings.Join(slices.Sorted(maps.Values(nodeMetrics)), "|") + ")"
-})
-
-// doubtTextFiles takes the file that could not be read to have had any other metric, even one that other files have too.
+// doubtTextFiles takes the file that could not be read to have had any metric, even one that other files have too. It spares
+// those that the scrape has from another collector. Text files often have names that begin like a collector's.
 func doubtTextFiles(v *Verdict, _ Collector) {
-	v.Fail(scrape.Failure{Cause: "textfile", Pattern: ".+", Except: nodesOwn()})
+	listed := scrape.Failure{Pattern: "node_(filesystem_.+|" + strings.Join(slices.Sorted(maps.Values(nodeMetrics)), "|") + ")"}
+	isCollected := func(metric string) bool {
+		return listed.Covers(metric) || slices.ContainsFunc(v.working, func(name string) bool {
+			return name != "textfile" && nodeMetrics[name] == "" && strings.HasPrefix(metric+"_", "node_"+name+"_")
+		})
+	}
+	const own = "(go|process|promhttp)_.+|node_(exporter_build_info|scrape_collector_.+|textfile_scrape_error)|"
+	v.Fail(scrape.Failure{Cause: "textfile", Pattern: ".+", Except: own + cmp.Or(v.present(isCollected), listed.Pattern)})
 }
 
-func isFileSystem(key string) bool { return strings.HasPrefix(key, fileSystemError) }
+// lacksTextFile tells whether a scrape lacks a text file that had been read before. One that is broken for good hides no other.
+func lacksTextFile(r Report, record *Record) bool {
+	read := map[string]bool{}
+	for _, sample := range r.Samples {
+		read[sample.Series.Metric()+" "+sample.Series.Label("file")] = true
+	}
+	for key := range record.Collectors {
+		if strings.HasPrefix(key, textFileTime) && !read[key] && record.hadWorked(key, r.Time) {
+			return true
+		}
+	}
+	return false
+}
+
+func isFleeting(key string) bool {
+	return strings.HasPrefix(key, fileSystemError) || strings.HasPrefix(key, textFileTime)
+}
+
+var fileSystemFigures = []string{"size_bytes", "free_bytes", "avail_bytes", "files", "files_free"}
 
 // doubtFileSystem leaves the machine's other file systems complete, since the labels of this one's series are known.
 func doubtFileSystem(v *Verdict, c Collector) {
@@ -90,7 +103,7 @@ func doubtFileSystem(v *Verdict, c Collector) {
 			labels = append(labels, scrape.Label{Name: name, Value: value})
 		}
 	}
-	for _, figure := range []string{"size_bytes", "free_bytes", "avail_bytes", "files", "files_free"} {
+	for _, figure := range fileSystemFigures {
 		if series, err := scrape.NewSeries("node_filesystem_"+figure, labels...); err == nil {
 			v.Unknown = append(v.Unknown, series)
 		}
@@ -154,24 +167,10 @@ func (v *Verdict) slurmsWorking() string {
 // doubtAbsentSlurm doubts each metric that the scrape lacks, unless its collector works. There are many exporters, whose
 // collectors have the same names and other metrics.
 func doubtAbsentSlurm(v *Verdict, _ Collector) {
-	const longest = 8 << 10 // of the list, beyond which all are in doubt
-	except := v.slurmsWorking()
-	if present := strings.Join(v.slurmsPresent(), "|"); present != "" && len(present) <= longest {
-		except += "|" + slurmPrefix + "(" + present + ")"
-	}
-	v.Fail(scrape.Failure{Cause: "slurm", Pattern: slurmPrefix + ".+", Except: except})
+	v.Fail(scrape.Failure{Cause: "slurm", Pattern: slurmPrefix + ".+", Except: v.slurmsWorking() + "|" + v.present(isSlurms)})
 }
 
-// slurmsPresent returns a pattern for each of Slurm's metrics that the scrape has, after slurm_.
-func (v *Verdict) slurmsPresent() []string {
-	present := map[string]bool{}
-	for metric := range v.report.Metrics {
-		if name, isSlurms := strings.CutPrefix(metric, slurmPrefix); isSlurms {
-			present[regexp.QuoteMeta(name)] = true
-		}
-	}
-	return slices.Sorted(maps.Keys(present))
-}
+func isSlurms(metric string) bool { return strings.HasPrefix(metric, slurmPrefix) }
 
 // slurmsGauges are metrics that an exporter gives for as long as it reaches Slurm, even of an idle cluster.
 var slurmsGauges = []string{"slurm_cpus_total", "slurm_nodes_total", "slurm_nodes_idle", "slurm_scheduler_threads"}
@@ -183,9 +182,9 @@ func (v *Verdict) showsSlurmsSilence(record *Record) bool {
 		if slices.Contains(slurmsGauges, sample.Series.Metric()) {
 			record.noteWorking(key, v.report.Time)
 		}
-		hasWord = hasWord || strings.HasPrefix(string(sample.Series), slurmPrefix)
+		hasWord = hasWord || isSlurms(sample.Series.Metric())
 	}
-	if hasWord || v.report.Metrics == nil || !record.hadWorked(key, v.report.Time) || len(v.slurmsPresent()) > 0 {
+	if hasWord || v.report.Metrics == nil || !record.hadWorked(key, v.report.Time) || slices.ContainsFunc(slices.Collect(v.report.Metrics), isSlurms) {
 		return false
 	}
 	v.Causes = append(v.Causes, key)

@@ -22,6 +22,8 @@ const (
 	Error
 	// errorCount rises with each failure.
 	errorCount
+	// presence is there only if it has.
+	presence
 )
 
 // Check reads the health series of one metric.
@@ -36,7 +38,7 @@ type Check struct {
 	Doubt func(v *Verdict, collector Collector)
 }
 
-// Collector is one whose health series a scrape has.
+// Collector is a part of an exporter, with the health series that a scrape has of it.
 type Collector struct {
 	Name   string
 	Series scrape.Series
@@ -66,7 +68,7 @@ const Warning = "an exporter says that a collector has failed, so its metrics ar
 type Report struct {
 	Time   int64
 	Target map[string]string
-	// Samples are those that [Checks.Reads], selected or not, and without the labels of the target.
+	// Samples has the samples that [Checks.Reads], selected or not, and without the labels of the target.
 	Samples []scrape.Sample
 	// Metrics yields the metric of each selected sample. It is nil in a report that only serves to make a record.
 	Metrics iter.Seq[string]
@@ -98,6 +100,25 @@ func (v *Verdict) Fail(f scrape.Failure) {
 	}
 }
 
+// present returns a pattern for those of the scrape's metrics that pass a test. It is empty if that would be too long.
+func (v *Verdict) present(passes func(metric string) bool) string {
+	const longest = 12 << 10
+	byFirstWord := map[string][]string{}
+	for _, metric := range slices.Compact(slices.Sorted(v.report.Metrics)) {
+		if first := metric[:strings.LastIndex(metric[:min(len(metric), len("node_filesystem_"))], "_")+1]; passes(metric) {
+			byFirstWord[first] = append(byFirstWord[first], regexp.QuoteMeta(metric[len(first):]))
+		}
+	}
+	var patterns []string
+	for _, first := range slices.Sorted(maps.Keys(byFirstWord)) {
+		patterns = append(patterns, regexp.QuoteMeta(first)+"(?:"+strings.Join(byFirstWord[first], "|")+")")
+	}
+	if pattern := strings.Join(patterns, "|"); len(pattern) <= longest {
+		return pattern
+	}
+	return ""
+}
+
 // Judge returns the verdict on a scrape, and adds what that shows to the record of its machine. A collector that had never
 // worked there by then has not failed: node_exporter says the same of hardware that a machine lacks.
 func (checks Checks) Judge(r Report, record *Record) Verdict {
@@ -112,12 +133,18 @@ func (checks Checks) Judge(r Report, record *Record) Verdict {
 			}
 			collector, key := Collector{sample.Series.Label(c.by), sample.Series}, c.keyOf(sample.Series)
 			seen[key] = true
-			switch works := c.works(sample.Value, r.Time, key, record); {
-			case works:
+			switch {
+			case c.works(sample.Value, r.Time, key, record):
 				record.noteWorking(key, r.Time)
 				v.working = append(v.working, collector.Name)
-			case record.hadWorked(key, r.Time):
+			case record.hadWorked(key, r.Time), c.Metric == textFileError && lacksTextFile(r, record):
 				v.Causes, doubts = append(v.Causes, key), append(doubts, func() { c.Doubt(&v, collector) })
+			case record.Collectors[key].isUnheardOf():
+				doubts = append(doubts, func() {
+					h := record.Collectors[key]
+					h.Question = v.questionAbout(&c, collector)
+					record.set(key, h)
+				})
 			}
 		}
 	}
@@ -146,6 +173,8 @@ func (c *Check) keyOf(series scrape.Series) string {
 
 func (c *Check) works(value float64, t int64, key string, record *Record) bool {
 	switch {
+	case c.Kind == presence:
+		return true
 	case !scrape.IsKnown(value):
 		return false
 	case c.Kind == Success:
@@ -170,7 +199,12 @@ type History struct {
 	// Errors is the count of its failures, as it has been from Counted on.
 	Errors  float64 `json:"errors,omitzero"`
 	Counted int64   `json:"counted,omitzero"`
+	// Question is set while the archive has yet to be asked whether it had worked before. Asked says that it has been.
+	Question *Question `json:"question,omitzero"`
+	Asked    bool      `json:"asked,omitzero"`
 }
+
+func (h History) isUnheardOf() bool { return h.Since == 0 && h.Question == nil && !h.Asked }
 
 func (r *Record) set(key string, h History) {
 	if r.Collectors == nil {
@@ -201,11 +235,11 @@ func (r *Record) hasRisen(key string, count float64, t int64) bool {
 	return count > 0 && t <= h.Counted
 }
 
-// prune forgets the file systems that a scrape does not have, once there are many. Containers bring ever new ones.
+// prune forgets the file systems and text files that a scrape does not have, once there are many. Containers and jobs bring ever new ones.
 func (r *Record) prune(seen map[string]bool) {
 	const spare = 256
-	if len(r.Collectors) > len(seen)+spare && slices.ContainsFunc(slices.Collect(maps.Keys(seen)), isFileSystem) {
-		maps.DeleteFunc(r.Collectors, func(key string, _ History) bool { return isFileSystem(key) && !seen[key] })
+	if len(r.Collectors) > len(seen)+spare && slices.ContainsFunc(slices.Collect(maps.Keys(seen)), isFleeting) {
+		maps.DeleteFunc(r.Collectors, func(key string, _ History) bool { return isFleeting(key) && !seen[key] })
 		r.Changed = true
 	}
 }

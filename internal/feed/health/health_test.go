@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -24,11 +25,12 @@ func judge(t *testing.T, record *Record, at int64, page string) Verdict {
 			t.Fatal(err)
 		}
 		var own []scrape.Label
-		parsed.DropMetricName().Range(func(l labels.Label) { own = append(own, scrape.Label(l)) })
+		parsed.DropReserved(func(name string) bool { return name == "__name__" }).Range(func(l labels.Label) { own = append(own, scrape.Label(l)) })
 		sample, metric := scrape.Sample{}, parsed.Get("__name__")
 		sample.Series, _ = scrape.NewSeries(metric, own...)
-		fmt.Sscan(number, &sample.Value)
-		if metrics = append(metrics, metric); Known.Reads(metric) {
+		sample.Value, _ = strconv.ParseFloat(number, 64)
+		metrics = append(metrics, metric)
+		if Known.Reads(metric) {
 			report.Samples = append(report.Samples, sample)
 		}
 	}
@@ -55,9 +57,12 @@ func TestWhatAFailureLeavesUnknown(t *testing.T) {
 		{node("nfs"), "node_nfs_requests_total", "node_nfsd_requests_total"},
 		{node("of_a_later_release"), "node_of_a_later_release_bytes", "node_load1"},
 		{
-			[2]string{"node_textfile_scrape_error 0", "node_textfile_scrape_error 1"},
-			"node_reboot_required node_md_info node_textfile_mtime_seconds jobs", "node_load1 node_hwmon_temp_celsius node_textfile_scrape_error process_open_fds",
+			[2]string{"node_textfile_scrape_error 0", "node_textfile_scrape_error 1; node_load1 1; node_btrfs_info 1; node_nvme_wear 1; " + node("btrfs")[0]},
+			"node_reboot_required node_btrfs_errors_total node_nvme_wear node_textfile_mtime_seconds jobs",
+			"node_load1 node_btrfs_info node_textfile_scrape_error process_open_fds",
 		},
+		{[2]string{`node_textfile_scrape_error 1; node_textfile_mtime_seconds{file="a"} 5`, "node_textfile_scrape_error 1"}, "jobs", ""},
+		{[2]string{`node_textfile_scrape_error 1; node_textfile_mtime_seconds{file="a"} 5`, `node_textfile_scrape_error 1; node_textfile_mtime_seconds{file="a"} 5`}, "", "jobs"},
 		{
 			[2]string{slurms + `"queue"} 1`, slurms + `"queue"} 0; ` + slurms + `"users"} 1; slurm_cpus_total 8; slurm_queue_running 0`},
 			"slurm_queue_running slurm_jobs_pending slurm_of_a_fork", "slurm_cpus_total slurm_user_jobs_running slurm_exporter_collector_success node_load1",

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
@@ -62,7 +61,7 @@ func TestAFailedCollectorOfASendersTarget(t *testing.T) {
 		flags := s.flags
 		s.flags = func(cfg *Config) {
 			flags(cfg)
-			cfg.Rules, cfg.Series = []Rule{rule}, selection.Set(Parts([]Rule{rule}))
+			cfg.Rules, cfg.Series = []Rule{rule}, Parts([]Rule{rule})
 		}
 		s.restart("")
 		for slot, failed := range []int{0, 0, 1, 0, 0} {

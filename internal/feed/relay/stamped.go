@@ -65,8 +65,8 @@ func (a *assembly) join(v *view, own int) map[*member]joining {
 			continue
 		}
 		next := joining{*s, g}
-		if earlier := latest[s.member]; earlier.from == g && earlier.gathered.value != s.value {
-			next.gathered.value = math.NaN()
+		if earlier := latest[s.member]; earlier.from == g && earlier.value != s.value {
+			next.value = math.NaN()
 		}
 		latest[s.member] = next
 	}
@@ -80,7 +80,7 @@ func (a *assembly) join(v *view, own int) map[*member]joining {
 func (a *assembly) concludeJoined(v *view, samples []gathered) (done bool) {
 	a.joined = a.join(v, len(samples))
 	for m, s := range a.joined {
-		m.stamp, m.value, m.hasOwnTimes, m.passedOver = a.stamp, s.gathered.value, true, 0
+		m.stamp, m.value, m.hasOwnTimes, m.passedOver = a.stamp, s.value, true, 0
 		samples = append(slices.Clip(samples), s.gathered)
 	}
 	if !a.conclude(v, samples) {

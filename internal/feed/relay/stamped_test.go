@@ -236,7 +236,7 @@ func TestBoundsHoldWhatATroubledExporterHad(t *testing.T) {
 			var queues [3][]prompb.TimeSeries
 			for slot := 1; slot < slots; slot++ {
 				for _, ts := range l.scrapeAt(slot, random) {
-					at := uint64(hashOf("", labelSet(ts.Labels).String())) % 3
+					at := hashOf("", labelSet(ts.Labels).String()) % 3
 					queues[at] = append(queues[at], ts)
 				}
 			}

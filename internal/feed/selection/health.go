@@ -3,6 +3,7 @@ package selection
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -50,9 +51,9 @@ func (set Set) Amend(taken scrape.Scrape, v health.Verdict, target *wire.Target)
 	if len(v.Failures)+len(v.Unknown) == 0 {
 		return taken, nil
 	}
-	added, err := set.For(target.Labels).failed(v.Failures)
-	if err != nil || len(added)+len(v.Unknown) == 0 {
-		return taken, err
+	added := set.For(target.Labels).failed(v.Failures)
+	if len(added)+len(v.Unknown) == 0 {
+		return taken, nil
 	}
 	for _, series := range v.Unknown {
 		for _, name := range set.Names(series, target.Labels) {
@@ -72,9 +73,10 @@ func (set Set) Amend(taken scrape.Scrape, v health.Verdict, target *wire.Target)
 	return scrape.New(samples...)
 }
 
-// failed returns the values of the series that stand for those of some failures that bear on a selector.
-func (set Set) failed(failures []scrape.Failure) (map[scrape.Series]float64, error) {
-	values := map[scrape.Series]float64{}
+// failed returns the values of the series that stand for those of some failures that bear on a selector. If they are more than
+// a scrape may have, one for all metrics takes their place.
+func (set Set) failed(failures []scrape.Failure) map[scrape.Series]float64 {
+	values, fits := map[scrape.Series]float64{}, true
 	for _, f := range failures {
 		for _, s := range set {
 			own := f
@@ -85,13 +87,14 @@ func (set Set) failed(failures []scrape.Failure) (map[scrape.Series]float64, err
 				continue
 			}
 			sample, err := own.Sample()
-			if err != nil {
-				return nil, err
-			}
-			values[sample.Series] = sample.Value
+			values[sample.Series], fits = sample.Value, fits && err == nil
 		}
 	}
-	return values, nil
+	if len(values) == 0 || fits && scrape.CheckFailures(slices.Collect(maps.Keys(values))) == nil {
+		return values
+	}
+	all, _ := scrape.Failure{Cause: "many", Pattern: ".+"}.Sample() // it is short
+	return map[scrape.Series]float64{all.Series: all.Value}
 }
 
 // metric returns the exporter's name for the one metric that a selector without a pattern takes.

@@ -15,37 +15,62 @@ import (
 // kindHealth is the kind of key under which the spool's log has the record of a machine's collectors.
 const kindHealth = 32
 
-// Judge returns the verdict on a scrape of a machine. What that shows of its collectors becomes durable with the transaction.
-func (tx *Tx) Judge(machine string, checks health.Checks, report health.Report) health.Verdict {
-	key, record := recordlog.Key{Kind: kindHealth, ID: xxh3.HashString(machine)}, new(health.Record)
-	at := slices.IndexFunc(tx.spool.noted, func(c recordlog.Change) bool { return c.Key == key })
-	var stored []byte
-	var err error
-	if at >= 0 {
-		stored = tx.spool.noted[at].Value
-	} else {
-		stored, err = tx.spool.log.Get(key)
+func healthKey(machine string) recordlog.Key {
+	return recordlog.Key{Kind: kindHealth, ID: xxh3.HashString(machine)}
+}
+
+// recordOf returns a copy of a machine's record, as the running transaction has left it. One that is damaged is empty.
+func (s *Spool) recordOf(machine string) (*health.Record, error) {
+	key, record := healthKey(machine), new(health.Record)
+	stored, err := s.log.Get(key)
+	for _, change := range s.noted {
+		if change.Key == key {
+			stored, err = change.Value, nil
+		}
 	}
 	if err == nil && stored != nil {
 		err = json.Unmarshal(stored, record)
 	}
-	if !errors.Is(err, recordlog.ErrDamaged) {
-		tx.err = errors.Join(tx.err, err)
+	if errors.Is(err, recordlog.ErrDamaged) {
+		err = nil
 	}
-	verdict := checks.Judge(report, record)
-	if !record.Changed {
-		return verdict
+	return record, err
+}
+
+// withRecord calls use with a machine's record. What that changes becomes durable with the transaction.
+func (tx *Tx) withRecord(machine string, use func(*health.Record)) {
+	s, key := tx.spool, healthKey(machine)
+	record, err := s.recordOf(machine)
+	tx.err = errors.Join(tx.err, err)
+	if use(record); record.Changed {
+		value, _ := json.Marshal(record) // its texts and numbers are valid
+		s.noted = append(slices.DeleteFunc(s.noted, func(c recordlog.Change) bool { return c.Key == key }), recordlog.Change{Key: key, Value: value})
 	}
-	if at < 0 {
-		at, tx.spool.noted = len(tx.spool.noted), append(tx.spool.noted, recordlog.Change{Key: key})
-	}
-	tx.spool.noted[at].Value, _ = json.Marshal(record) // its texts and numbers are valid
+}
+
+// Judge returns the verdict on a scrape of a machine.
+func (tx *Tx) Judge(machine string, checks health.Checks, report health.Report) (verdict health.Verdict) {
+	tx.withRecord(machine, func(record *health.Record) {
+		verdict = checks.Judge(report, record)
+		if _, known := tx.spool.unasked[machine]; known || len(record.Questions()) == 0 {
+			return
+		}
+		tx.spool.unasked[machine] = true
+		select {
+		case tx.spool.newQuestion <- struct{}{}:
+		default:
+		}
+	})
 	return verdict
 }
 
-// holdFailure keeps an entry, whose list has been read, from an archive that would not understand its failed collector. It
-// tells whether it has done so.
+// holdFailure keeps an entry, whose list has been read, from an archive that would not understand its failed collector, or has
+// yet to be asked about one. It tells whether it has done so.
 func (s *Spool) holdFailure(source *Source, e entry) bool {
+	if e.scrape != nil && s.unasked[source.local] {
+		source.holdList(e.scrape.key)
+		return true
+	}
 	if s.takesFailures || e.scrape == nil || !e.scrape.list.hasFailure() {
 		return false
 	}

@@ -140,6 +140,9 @@ type Spool struct {
 	takesPlain, takesTargets, takesRefused, takesSince, takesFailures bool
 	// backdating is the archive's [wire.Times.Backdating].
 	backdating int64
+	// unasked has the machines whose records of collectors have questions, and whether their scrapes wait for the answers.
+	unasked     map[string]bool
+	newQuestion chan struct{}
 	// tellRefusedAt is when the archive is next told what it has refused; zero if that has changed.
 	tellRefusedAt time.Time
 	awaiting      awaiting
@@ -211,6 +214,7 @@ func Open(cfg Config) (*Spool, error) {
 		cfg: cfg, maxSources: MaxSources, forwarding: make(chan struct{}),
 		sources: map[uint64]*Source{}, byName: map[name]*Source{}, renamed: map[string]string{},
 		unsettled: map[*Source]bool{}, lent: map[uint64]bool{}, parked: map[uint64]bool{}, changed: make(chan struct{}),
+		unasked: map[string]bool{}, newQuestion: make(chan struct{}, 1),
 		labels: labelSum(cfg.Labels), labelText: ownFlag(cfg.Labels), measured: map[string]bool{}, lead: leastLead,
 		losses: map[uint64][]model.Span{}, giveUpAt: time.Now().Add(lookForLosses),
 		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1),
