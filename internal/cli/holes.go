@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -28,17 +29,21 @@ func (c *holesCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	level := askLevel(ctx, archive, s)
+	earlier := heldHoles(level, s.From)
 	switch c.Format {
 	case formatJSON:
 		err = writeJSON(console.Out, answer)
 	case formatCSV:
 		err = writeHolesCSV(console.Out, answer)
 	default:
-		err = writeHolesTable(console.Out, answer)
+		err = writeHolesTable(console.Out, answer, earlier)
 	}
 	if err != nil {
 		return err
 	}
+	writeLackingHolds(console.Err, "", level)
+	writeWarnings(console.Err, answer.Warnings)
 	writeSites(console.Err, answer.Sites)
 	writeCorrections(console.Err, answer.Corrections)
 	return c.conclude(answer.Complete)
@@ -49,10 +54,31 @@ func askHoles(ctx context.Context, archive *client.Client, s client.Selection) (
 	return archive.Query(ctx, client.Query{Metric: s.Metric, From: s.From, To: s.To, Match: s.Match, Over: "count", Detail: client.DetailHoles})
 }
 
-func writeHolesTable(out io.Writer, a *client.Answer) error {
-	if !a.Complete {
+// askLevel returns the sources that lacuna query finds incomplete. They only add to an answer, so a refusal gives none.
+func askLevel(ctx context.Context, archive *client.Client, s client.Selection) []client.Report {
+	answer, err := archive.Query(ctx, client.Query{Metric: s.Metric, From: s.From, To: s.To, Match: s.Match, Detail: client.DetailHoles})
+	if err != nil {
+		return nil
+	}
+	return answer.Sources
+}
+
+// heldHoles returns the holes that end before a range, and from which a reading could be held into it.
+func heldHoles(level []client.Report, from int64) (earlier []client.Report) {
+	for _, r := range level {
+		r.Gaps = slices.DeleteFunc(slices.Clone(r.Gaps), func(g client.Gap) bool { return g.To > from })
+		r.Tails = slices.DeleteFunc(slices.Clone(r.Tails), func(t client.Tail) bool { return t.To == 0 || t.To > from })
+		if len(r.Gaps)+len(r.Tails) > 0 {
+			earlier = append(earlier, r)
+		}
+	}
+	return earlier
+}
+
+func writeHolesTable(out io.Writer, a *client.Answer, earlier []client.Report) error {
+	if !a.Complete || len(earlier) > 0 {
 		s := newSheet(out, "", "machine", "hole", "from", "to", "readings", "numbers", "epoch")
-		for _, r := range a.Sources {
+		for _, r := range slices.Concat(earlier, a.Sources) {
 			machine := s.text(sourceText(&r))
 			for _, h := range holesOf(&r) {
 				switch {
@@ -70,7 +96,12 @@ func writeHolesTable(out io.Writer, a *client.Answer) error {
 		}
 		fmt.Fprintln(out)
 	}
-	writeVerdict(out, a.Counts, a.SourceCount)
+	if len(earlier) > 0 {
+		fmt.Fprintf(out, "LEVELS ARE INCOMPLETE: on %s, a reading from a hole just before the range could be held into it.\n", plural(len(earlier), "source"))
+	}
+	if len(earlier) == 0 || !a.Complete {
+		writeVerdict(out, a.Counts, a.SourceCount)
+	}
 	return nil
 }
 

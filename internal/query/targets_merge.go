@@ -11,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/internal/query/targets"
@@ -173,9 +174,13 @@ func (t *targetMerger) warnings(ctx context.Context) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf(lack, name))
 		}
 	}
-	// A pattern allows a misspelt name too, whose total is a complete 0.
-	if !t.rows.Scrapes && t.rows.Set.Stored > 0 && len(t.plan.selected) == 0 && !slices.Contains(t.rows.Labelled, targets.NameLabel) {
+	// A profile may allow a misspelt name or value too, whose total is a complete 0.
+	switch {
+	case t.rows.Scrapes || t.rows.Set.Stored == 0 || len(t.plan.selected) > 0:
+	case !slices.Contains(t.rows.Labelled, targets.NameLabel):
 		warnings = append(warnings, fmt.Sprintf("no scrape in the range has a series of %.100q: check its spelling", t.rows.Metric))
+	case len(warnings) == 0 && !slices.Contains(t.rows.Labelled, targets.MatchedLabel) && t.snapshot.Features >= placement.DatedFeatures:
+		warnings = append(warnings, fmt.Sprintf("no series of %.100q in the range passes the match: check the spelling of its values", t.rows.Metric))
 	}
 	return warnings
 }

@@ -49,6 +49,7 @@ func TestPageInUse(t *testing.T) {
 	run("a frozen node", func(b *tab, _ string) { noticesAFrozenNode(b, cluster.URL(0)) })
 	run("levels", showsLevels)
 	run("series", showsSeries)
+	run("what could mislead", namesWhatCouldMislead)
 	run("what a click or a download keeps", keepsTheQuestion)
 	run("expressions", chartsExpressions)
 	run("the present", tellsThePresent)

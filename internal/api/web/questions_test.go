@@ -74,7 +74,7 @@ func tellsThePresent(b *tab, page string) {
 	b.open(page + "&ask=expression&when=now&expr=" + url.QueryEscape(`sum by (site) (jobs) > 5 or vector(1)`))
 	b.shows("#totals", "1 series certainly in the result, and 2 possibly")
 	hasRow(b, "bern", "possibly", "between 5 and 64")
-	hasRow(b, "the result", "certainly", "1, exact")
+	hasRow(b, "no site", "certainly", "1, exact")
 }
 
 func reportsAvailability(b *tab, page string) {

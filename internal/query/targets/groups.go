@@ -167,12 +167,12 @@ func (g *grouper) takeUnknown() (groups []*group) {
 	return groups
 }
 
-// NameLabel is among [Merger.Labelled] if the metric has any series.
-const NameLabel = "__name__"
+// NameLabel is among [Merger.Labelled] if the metric has any series, and MatchedLabel if one of those passes the matchers.
+const NameLabel, MatchedLabel = "__name__", "__matched__"
 
 func (g *grouper) appendLabelled(out []byte) []byte {
-	labelled := append(g.labelled, len(g.byName) > 0)
-	for i, name := range append(g.labels, NameLabel) {
+	labelled := append(g.labelled, len(g.byName) > 0, len(g.byKey) > 0)
+	for i, name := range append(g.labels, NameLabel, MatchedLabel) {
 		if labelled[i] {
 			out = appendRecord(out, tagLabel, Key(name), 0, func(b []byte) []byte { return b })
 		}

@@ -34,6 +34,8 @@ const csv = find("#csv", HTMLButtonElement);
  */
 function offerNearest(error, view) {
   if (!hasCode(error, "no_match")) return error;
+  if (view.ask !== "expression" && view.metric.includes("{"))
+    return new Problem(`${error.message}. Metric takes only names, and the part in braces belongs in Match`, error.code);
   const quoted = /the metric (".*"): the nearest is (".*")$/.exec(error.message);
   if (!quoted || /\\[^"\\]/.test(error.message)) return error; // Go's other escapes are not JSON's
   const [wrong, nearest] = quoted.slice(1).map((name) => JSON.parse(name));

@@ -47,7 +47,7 @@ function tablesOf(report, question) {
   );
   const shares = table(
     `Shares of time in service, ${format.range(report.from, report.to - (report.to % 1000))}`,
-    ["group", "", ...states, "may fill", "given up", "sources", "silent"],
+    ["group", "", ...states, "may fill", "given up", "sources", "silent", "coverage"],
     groups,
     (g) => [
       format.group(g.labels),
@@ -55,6 +55,7 @@ function tablesOf(report, question) {
       ...[...states.map((state) => g[state]), g.may_fill, g.given_up].map(format.share),
       format.count(g.sources),
       format.count(g.silent),
+      format.share(g.coverage),
     ],
   );
   if (report.silent.length === 0) {
@@ -86,7 +87,7 @@ export async function askAvailability(view, signal) {
   await api.checkLabels([metric], match, by, signal);
   const report = await api.availability({ metric, match, by, from, to, silent_for }, signal);
   if (others.length > 0) notes.push(`A report is about one metric, and this one is about ${metric}.`);
-  notes.push(...format.confinement(report));
+  notes.push(...(report.warnings ?? []), ...format.confinement(report));
   if (report.total.seconds === 0) {
     const totals = `No machine was in service ${spell(view)}: that is before any data, or all were retired.`;
     return { tone: "", verdict: "No data", totals, notes };

@@ -7,6 +7,7 @@ import { h } from "./dom.js";
 import * as format from "./format.js";
 import { instantTable } from "./instant.js";
 import { keyOf } from "./order.js";
+import { outerGrouping } from "./promql.js";
 import { buckets, settle } from "./range.js";
 import { edgesOf, hour, isCalendar, parseDuration } from "./time.js";
 import { wallTime } from "./zone.js";
@@ -98,9 +99,10 @@ export async function askNow(view, signal) {
 
 /**
  * @param {EvaluatedSeries} s
+ * @param {string} name
  * @returns {Line}
  */
-function lineOf(s) {
+function lineOf(s, name) {
   const possible = s.presence.filter((p) => p === "possible").length;
   const bounded = s.presence.filter((p, i) => p === "certain" && s.value[i] === "NaN" && s.missing[i] > 0).length;
   const parts = [
@@ -111,7 +113,7 @@ function lineOf(s) {
     key: keyOf(s.labels),
     rank: possible + bounded,
     metric: "",
-    name: format.group(s.labels, "the result"),
+    name,
     note: parts.length > 0 ? `${parts.join(" and ")} of ${format.counted(s.presence.length, "point")}` : "exact",
     drawn: { observed: s.value, lower: s.lower, upper: s.upper, presence: s.presence },
     cell: (i) =>
@@ -160,6 +162,7 @@ export async function askExpression(view, signal) {
   outcome.notes?.unshift(...notes);
   if (times.length === 0) return outcome;
 
+  const nameOf = format.seriesNamer(series, outerGrouping(expr));
   // Each point is drawn as wide as a step, with its instant in the middle.
   const from = Math.max(0, times[0] - Math.floor(step / 2));
   return {
@@ -168,7 +171,7 @@ export async function askExpression(view, signal) {
     plot: {
       timeline: { from, to: from + times.length * step, step },
       when: (i) => format.time(times[i]),
-      lines: series.map(lineOf),
+      lines: series.map((s) => lineOf(s, nameOf(s))),
     },
   };
 }

@@ -59,7 +59,7 @@ async function loadChoices() {
 const offer = (list, values) =>
   find(list, HTMLElement).replaceChildren(...values.map((value) => h("option", { value })));
 
-export const choicesPanel = new Panel("#query", loadChoices);
+export const choicesPanel = new Panel("#query", loadChoices, { retries: true });
 
 /** Gives what the form holds. */
 export function entered() {
@@ -67,10 +67,16 @@ export function entered() {
   return Object.fromEntries(fields.map(({ name }) => [name, String(data.get(name) ?? "").trim()]));
 }
 
+/** An expression needs no metric, so an empty one must not keep its tab from opening. */
+function submitChoice() {
+  find("[name=metric]", HTMLInputElement).required = entered().ask !== "expression";
+  form.requestSubmit();
+}
+
 offer("#zones", Intl.supportedValuesOf("timeZone"));
 form.oninput = fitFields;
 for (const field of fields) {
-  if (isChoice(field) || field instanceof HTMLSelectElement) field.onchange = () => form.requestSubmit();
+  if (isChoice(field) || field instanceof HTMLSelectElement) field.onchange = submitChoice;
   if (field instanceof HTMLTextAreaElement) {
     field.onkeydown = (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;

@@ -100,7 +100,9 @@ export function time(ms) {
  * @param {number} to
  */
 export function range(from, to) {
-  const [a, b] = [time(from), time(to)];
+  const inZone = [time(from), time(to)];
+  // If one end must be in UTC, so is the other.
+  const [a, b] = inZone.some((end) => end.endsWith("Z")) ? [from, to].map((t) => iso(t).replace("T", " ")) : inZone;
   return `${a} to ${a.slice(0, 11) === b.slice(0, 11) ? b.slice(11) : b}`;
 }
 
@@ -118,6 +120,22 @@ export function group(labels, only = "all machines") {
       })
       .join(" · ") || only
   );
+}
+
+/**
+ * Returns the function that names a series of an expression. A name says which labels its series lacks, or a part would pass
+ * for the whole.
+ * @param {EvaluatedSeries[]} all
+ * @param {string[]} by the labels that the question groups by, which no series may have
+ */
+export function seriesNamer(all, by) {
+  const used = new Set([...by, ...all.flatMap((s) => Object.keys(s.labels))]);
+  const names = [...used].filter((name) => name !== "__name__" && name !== "__unseen__");
+  const lacking = Object.fromEntries(names.map((name) => [name, ""]));
+  return (/** @type {EvaluatedSeries} */ { labels }) => {
+    const entries = Object.entries(labels.__unseen__ ? labels : { ...lacking, ...labels }); // an unseen series may have any
+    return group(Object.fromEntries(entries.sort(([a], [b]) => (a < b ? -1 : 1))), "the result");
+  };
 }
 
 /**

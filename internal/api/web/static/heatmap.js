@@ -96,10 +96,12 @@ async function load(signal) {
           openSite(row);
           find("#sources", HTMLElement).scrollIntoView({ block: "nearest" });
         }),
-        { tabIndex: -1 },
+        { tabIndex: -1, title: labels.site },
       ),
     ),
   );
+  const longest = rows.reduce((most, { labels }) => Math.max(most, labels.site.length), 0);
+  find("#completeness", HTMLElement).style.setProperty("--longest-name", `${longest * 7 + 12}px`);
   find("#heat", HTMLElement).hidden = times.hidden = isEmpty;
   paintHeatMap();
   reader.redrawn(read === undefined ? 0 : bucketAt(edges, read) - reader.cell.column);

@@ -2,6 +2,7 @@
 
 import { h, span } from "./dom.js";
 import * as format from "./format.js";
+import { outerGrouping } from "./promql.js";
 import { table } from "./table.js";
 
 /** @import { EvaluatedSeries, Evaluation } from "./types.js" */
@@ -36,10 +37,10 @@ function guess(s) {
  * @param {Node} title
  * @param {Evaluation} evaluation
  */
-export function instantTable(title, { series }) {
+export function instantTable(title, { expr, series }) {
   const draw = ruler(series);
   /** @type {[heading: string, cell: (s: EvaluatedSeries) => Node | string][]} */
-  const columns = [["group", (s) => format.group(s.labels, "the result")]];
+  const columns = [["group", format.seriesNamer(series, outerGrouping(expr))]];
   if (series.some((s) => s.presence[0] === "possible")) {
     columns.push([
       "in the result",

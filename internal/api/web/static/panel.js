@@ -25,6 +25,7 @@ function lighterQuestion() {
  * @property {() => void} [onNewSubject] takes back whatever the panel claimed about the one before
  * @property {() => void} [onFailure] takes back whatever the panel claimed about the present
  * @property {() => void} [onOverdue] does so too, while a refresh is late
+ * @property {boolean} [retries] whether it loads again after a failure, even if it is not live
  * @property {number} [answersWithin] seconds in which any node that runs answers the panel's request
  */
 
@@ -113,7 +114,7 @@ export class Panel {
     }
     this.#showError(failure, remedy);
     this.#section.ariaBusy = "false";
-    if (live) this.#schedule(rest);
+    if (live || (failure && this.#options.retries)) this.#schedule(rest);
     if (this.#options.answersWithin) this.#noteNode(silent);
   }
 
@@ -169,6 +170,6 @@ export class Panel {
 
   /** @param {number} ms */
   #schedule(ms) {
-    this.#timer = setTimeout(() => (document.hidden ? this.#schedule(refreshMs) : this.refresh(true)), ms);
+    this.#timer = setTimeout(() => (document.hidden ? this.#schedule(refreshMs) : this.refresh(this.#live)), ms);
   }
 }

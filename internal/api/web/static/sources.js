@@ -187,6 +187,7 @@ async function load(signal) {
       { metric: metricsOf(view)[0], match, from, to, over: view.over && "count", detail: "holes" },
       signal,
     );
+    if (metricsOf(view).length > 1) title.textContent = `Sources of ${answer.metric} at ${site}`;
     update(list, [sourceList(answer, view.machine)]);
   } catch (error) {
     if (hasCode(error, "future")) say("The range is in the future.");

@@ -10,7 +10,7 @@ const steps = find(".steps", HTMLElement, tip);
 tip.addEventListener("mousedown", (event) => event.preventDefault());
 
 /**
- * Shows lines beside a part of the page, or under it if there is no room.
+ * Shows lines beside a part of the page, or else under or above it.
  * @param {{left: number, right: number, top: number, bottom: number}} part
  * @param {(string | HTMLElement)[]} lines
  * @param {(by: number) => void} [step] adds buttons for the neighbours, since a finger is wider than a bucket.
@@ -30,7 +30,9 @@ export function showTip(part, lines, step) {
     ? undefined
     : [part.right + 16, part.left - 16 - tip.offsetWidth].find((x) => x >= 0 && x + tip.offsetWidth <= room);
   tip.style.left = `${beside ?? Math.max(0, Math.min(part.left - tip.offsetWidth / 2, room - tip.offsetWidth - 4))}px`;
-  const top = beside === undefined ? part.bottom + 4 : Math.max(0, Math.min(part.top, innerHeight - tip.offsetHeight));
+  const lowest = innerHeight - tip.offsetHeight;
+  const apart = part.bottom + 4 <= lowest ? part.bottom + 4 : part.top - 4 - tip.offsetHeight;
+  const top = Math.max(0, Math.min(beside === undefined ? apart : part.top, lowest));
   tip.style.top = `${scrollY + top}px`;
 }
 

@@ -104,6 +104,7 @@ export interface Availability {
   complete: boolean;
   sites?: string[];
   corrections?: Correction[];
+  warnings?: string[];
   total: Shares;
   groups: (Shares & Narrowing & { labels: Record<string, string>; silent: number })[];
   silent_for: string;
