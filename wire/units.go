@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -88,7 +89,7 @@ func ParseTimeIn(s string, now time.Time, zone *time.Location) (ms int64, err er
 		return 0, fmt.Errorf("%.60q is not a time: write Unix milliseconds, a date such as 2027-01-05, "+
 			"RFC 3339 such as 2027-01-05T14:00:00Z, now or now-7d", s)
 	}
-	if date, ok := compactDate(s); ok {
+	if date, ok := CompactDate(s); ok {
 		return 0, fmt.Errorf(
 			"%q looks like a date, but a number is Unix milliseconds: write %s", s, date.Format(time.RFC3339))
 	}
@@ -101,11 +102,11 @@ func ParseTimeIn(s string, now time.Time, zone *time.Location) (ms int64, err er
 	return ms, nil
 }
 
-// compactDate reads digits such as 20270105 or 202701051400, which as milliseconds would lie in the
-// 1970s or the 2600s.
-func compactDate(s string) (time.Time, bool) {
+// CompactDate reads digits such as 2027, 202701, 20270105 or 202701051400. As Unix seconds or milliseconds they
+// would lie in the 1970s, or centuries ahead.
+func CompactDate(s string) (time.Time, bool) {
 	const layout = "20060102150405"
-	if len(s) != 8 && len(s) != 12 && len(s) != len(layout) {
+	if !slices.Contains([]int{4, 6, 8, 12, len(layout)}, len(s)) {
 		return time.Time{}, false
 	}
 	date, err := time.Parse(layout[:len(s)], s)

@@ -27,7 +27,7 @@ func TestParseTime(t *testing.T) {
 	}
 	for _, text := range []string{"", "now-", "now7d", "now--1h", "now-7", "now-100y",
 		"yesterday", "1.5", "-1", "2027-01-32", "1799150400000000", "1799150400",
-		"20270105", "202701051400", "20270105140000"} {
+		"2027", "202701", "20270105", "202701051400", "20270105140000"} {
 		if got, err := ParseTime(text, noon); err == nil {
 			t.Errorf("ParseTime(%q) = %d, want an error", text, got)
 		}

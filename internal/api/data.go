@@ -47,6 +47,9 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if q.Match, err = s.withOwnLabels(r, q); err != nil {
+		return err
+	}
 	request := query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r), CouldBePartial: true}
 	request.NoNotes = !strings.Contains(r.Header.Get("Accept"), wire.ToldListings)
 	// The binary encoding has no room for edges, marks or sites, so those answers are JSON.

@@ -64,7 +64,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	now := s.Keeper.Now().UnixMilli()
 	request := expr.Request{
 		Expr: parsed, Asker: asker(r), Bound: expr.Variant(x.Bound), Estimate: x.Estimate,
-		MustMatch: !asksForAbsence(parsed), OpenLabels: open,
+		MustMatch: !asksForAbsence(parsed), OpenLabels: open, ShowsMissing: true,
 	}
 	switch {
 	case x.Step != 0 && x.Wait != 0: // the last steps are what it waits for

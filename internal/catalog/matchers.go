@@ -48,12 +48,15 @@ func (s *MatcherSet) New(kind labels.MatchType, name, value string) (*Matcher, e
 }
 
 // MatchSites returns the matcher for the machines of some sites.
-func MatchSites(sites []string) (*Matcher, error) {
-	quoted := make([]string, len(sites))
-	for i, site := range sites {
-		quoted[i] = regexp.QuoteMeta(site)
+func MatchSites(sites []string) (*Matcher, error) { return MatchAny(SiteLabel, sites) }
+
+// MatchAny returns the matcher for some values of a label.
+func MatchAny(label string, values []string) (*Matcher, error) {
+	quoted := make([]string, len(values))
+	for i, value := range values {
+		quoted[i] = regexp.QuoteMeta(value)
 	}
-	return new(MatcherSet).New(labels.MatchRegexp, SiteLabel, strings.Join(quoted, "|"))
+	return new(MatcherSet).New(labels.MatchRegexp, label, strings.Join(quoted, "|"))
 }
 
 // NamedSites returns the sites that the matchers ask for by name, if they do.

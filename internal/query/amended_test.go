@@ -46,8 +46,8 @@ func (s *twinSource) correctionBy(interval int64, w model.Span) (c model.Counts)
 	}
 	if c = s.byInterval(max(interval, s.Period), 0, w); interval > s.Period {
 		early, most := s.byInterval(interval, s.Period, w), s.byInterval(s.Period, 0, w)
-		inTail := min(c.InTail+1, early.InTail, most.InTail)
-		c.InGaps, c.InTail = min(c.Missing()+1, early.Missing(), most.Missing())-inTail, inTail
+		inTail := min(early.InTail, most.InTail)
+		c.InGaps, c.InTail = min(early.Missing(), most.Missing())-inTail, inTail
 	}
 	var plain model.Counts
 	for _, h := range s.holes {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -114,13 +113,12 @@ func TestAnExpressionIsRefusedIfEveryTryOverlapsAVoid(t *testing.T) {
 	}
 }
 
-func TestOpenImportsDuringEveryTryCountInOneSelector(t *testing.T) {
+func TestAnExpressionIsRefusedIfEveryTryOverlapsAnImport(t *testing.T) {
 	p := query.NewPair(t)
 	result, err := engineOf(p, func(n int) { p.Import(fmt.Sprint("new", n)) }).Evaluate(t.Context(), asking(t, "sum(load) / count(load)", 1))
-	if err == nil && result.Series[0].Points[0].Upper < 1000 {
-		err = fmt.Errorf("the mean is at most %v", result.Series[0].Points[0].Upper)
+	if !wire.HasCode(err, wire.CodeUnavailable) {
+		t.Errorf("got %+v and %v", result, err)
 	}
-	knowntest.Open(t, "the mean is at most 857", err)
 }
 
 func TestReadingsKeepTheirLabelsWhileAVoidChangesTheirTerms(t *testing.T) {

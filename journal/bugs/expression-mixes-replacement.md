@@ -12,15 +12,15 @@ Tests showed the same for voids, reversals, retractions, take-backs and new mach
 
 **Fix.** `query.Basis` notes each question's inventory, also where nothing matched. If they differ, it works out what each question would have seen of the last one, or else of the first:
 the corrections that touch its selection and range, and how much of the range its sources cover. If neither fits all, the expression begins again. So a change elsewhere costs no second try.
-Retractions and declarations that do touch a wide expression may never pause. From the third try on, new sources are accepted, and so are added retractions, which only widen the bounds of the first state.
-Voids, reversals and take-backs never are, and the tenth try ends with 503. Terms are looked up in the question's own inventory. A renewed plan sends its question back unless corrections have only widened it.
+Retractions and declarations that do touch a wide expression may never pause. From the third try on, added retractions are accepted, which only widen the bounds of the first state.
+New sources, voids, reversals and take-backs never are, and the tenth try ends with 503. Terms are looked up in the question's own inventory. A renewed plan sends its question back unless corrections have only widened it.
 
 **Cost.** A note for each question. If the inventory changed meanwhile, up to four more selections of sources for each, on the asked node. If the change touches the expression, another evaluation.
 
 **Not built.** One inventory for all leaves: replicas forget it during a long expression, and it would pass over the checks of horizons and half-made declarations.
 
-**Still open.** Machines that are declared and filled between two leaves in each of three tries count in only one. Strict tries throughout would end that, but would refuse wide expressions for as long as a large import or backlog declares machines.
+At first new sources were accepted too, so that a large import would not hold up wide expressions. Machines that were filled between two leaves then counted in only one, and a mean of 1,000 was at most 857. A refusal is the lesser harm.
 Changes of limits, ends, doubts and given-up time are not compared.
 
 **Tests.** `TestAnExpressionShowsAChangeWhollyOrNotAtAll`, `TestAnExpressionIsRefusedIfEveryTryOverlapsAVoid`, `TestReadingsKeepTheirLabelsWhileAVoidChangesTheirTerms` and `TestAQuestionByCalendarShowsAReplacementWhollyOrNotAtAll` fail without the fix.
-`TestChangesElsewhereCostAnExpressionNoQuestion` and `TestRetractionsThatNeverStopOnlyWidenAnExpression` guard against starving. `TestOpenImportsDuringEveryTryCountInOneSelector` is expected to fail.
+`TestChangesElsewhereCostAnExpressionNoQuestion` and `TestRetractionsThatNeverStopOnlyWidenAnExpression` guard against starving. `TestAnExpressionIsRefusedIfEveryTryOverlapsAnImport` covers new sources.

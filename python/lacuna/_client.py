@@ -202,6 +202,8 @@ class Client:
         span = {name: self._milliseconds(time) for name, time in (("from", start), ("to", end)) if time is not None}
         if span.get("to") == 0:  # which the API takes for no end
             raise ValueError("the void would end in 1970: give a later end, or none")
+        if early := [ms for ms in span.values() if 0 < ms < 10**11]:  # such as a year, or Unix seconds
+            raise ValueError(f'{early[0]} as Unix milliseconds is before 1974: give a time such as "2027-01-05"')
         return self._correct("void", {**void, **span, "preview": preview})
 
     def reverse(self, id: str, reason: str = "", *, preview: bool = False) -> pd.DataFrame:

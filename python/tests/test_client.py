@@ -100,6 +100,9 @@ class ClientTest(unittest.TestCase):
             self.assert_column(self.archive.void(AYR, "a drill", metric="jobs", start=day, preview=True), "start", [START])
         self.assertRaisesRegex(Exception, "name its machines", paris.void, {}, "a drill", preview=True)
         self.assertRaises(ValueError, paris.void, AYR, "a drill", end=0, preview=True)
+        for year_or_month in 2026, "202601":
+            self.assertRaisesRegex(ValueError, "before 1974", paris.void, AYR, "a drill", start=year_or_month, preview=True)
+        self.assertRaisesRegex(Exception, "looks like a date", paris.query, "jobs", "2026", 2027)
         for vague in "now", "today", "12:00", "03/04/2026":
             self.assertRaisesRegex(ValueError, "no absolute time", paris.void, AYR, "a drill", end=vague, preview=True)
         self.assertRaises(TypeError, paris.void, AYR, "a drill", start=START.timestamp(), preview=True)

@@ -35,7 +35,7 @@ func TestEndpoints(t *testing.T) {
 
 	t.Run("unsupported expressions are refused by name", func(t *testing.T) {
 		for expr, name := range map[string]string{
-			`"text"`: "string", `timestamp(load)`: "function timestamp",
+			`"text"`:                  "string",
 			`count_values("v", load)`: "aggregation count_values", `histogram_sum(load)`: "function histogram_sum",
 			`sum without (__lacuna__) (load)`: "without __lacuna__",
 		} {
@@ -65,6 +65,10 @@ func TestEndpoints(t *testing.T) {
 			{"labels", "start=-292273086-05-16T16:47:06Z&end=292277025-08-18T07:12:54.999999999Z", 200, `"site"`},
 			{"query", "query=count(load)&step=300s" + at, 200, `"5"]`}, // as vmalert asks
 			{"label/__lacuna__/values", "", 200, `["certain","lower","missing","possible","upper"]`},
+			{"alerts", "", 200, `"alerts":[]`},
+			{"metadata", "limit=-1", 200, `"load":[`},
+			{"labels", "start=-9223309901257974&end=9223309901257974", 200, `"site"`},
+			{"query", "query=count(load)&lookback_delta=0&round_digits=3" + at, 200, `"5"]`},
 			{"rules", "", 200, `"groups":[]`},
 			{"query_exemplars", "query=load", 200, `"data":[]`},
 			{"label/absent/values", "", 200, `"data":[]`},
@@ -74,6 +78,8 @@ func TestEndpoints(t *testing.T) {
 			{"query", "query=1" + strings.Repeat("-1", 100_000), 400, "tokens"},
 			{"query", "query=" + strings.Repeat("x", 2<<20), 413, "bytes"},
 			{"query", "query=load&time=1798761600000", 400, "not milliseconds"},
+			{"query_range", "query=load&start=2026&end=2027&step=1d", 400, "write 2026-01-01T00:00:00Z"},
+			{"series", "match[]=load&end=20270105", 400, "looks like a date"},
 			{"query", "query=load&time=NaN", 400, "not a time"},
 			{"query_range", "query=load&start=2&end=1&step=1", 400, "end is before start"},
 			{"query_range", "query=load&start=1&end=2&step=0", 400, "step="},

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -75,9 +77,25 @@ func (s *server) eachSelection(r *http.Request, visit func(selection) error) err
 	}
 	snapshot, err := s.Inventory.Refresh(r.Context())
 	for i := 0; i < len(selectors) && err == nil; i++ {
-		err = visit(selection{selectors[i], snapshot, model.Span{From: start, To: end}})
+		in := selection{selectors[i], snapshot, model.Span{From: start, To: end}}
+		if err = s.useOwnLabels(r, in); err == nil {
+			err = visit(in)
+		}
 	}
 	return err
+}
+
+// useOwnLabels points the matchers of a selection that evidently mean a series' own label at the exported one, as a query does.
+func (s *server) useOwnLabels(r *http.Request, in selection) error {
+	span := model.Span{From: max(in.during.From, 0), To: min(in.during.To, s.Now().UnixMilli()+model.Day) + 1}
+	overruled, err := s.Archive.OverruledMatchers(r.Context(), query.SeriesChoice{Asker: s.asker(r), Names: in.Names, Matchers: in.Machines, Span: span})
+	for _, i := range overruled {
+		in.Machines[i] = in.Machines[i].OnExported()
+	}
+	if wire.HasCode(err, wire.CodeUnavailable) { // the listing then warns that it lacks the series of targets
+		return nil
+	}
+	return executionError(err)
 }
 
 // eachDeclared visits the streams and the targets of each selection. Targets come without a metric.
@@ -343,6 +361,9 @@ type description struct {
 
 func (s *server) metadata(r *http.Request) (reply, error) {
 	f := &form{Values: r.Form}
+	if strings.HasPrefix(f.Get("limit"), "-") { // which here asks Prometheus for all
+		f.Del("limit")
+	}
 	limit := f.limit() // a metric has one description, so limit_per_metric never cuts anything
 	if f.err != nil {
 		return reply{}, f.err

@@ -31,8 +31,8 @@ func (f *form) require(names ...string) {
 
 // The beginning and end of all time, which some of Prometheus's clients send for an open range.
 const (
-	minTime = "-292273086-05-16T16:47:06Z"
-	maxTime = "292277025-08-18T07:12:54.999999999Z"
+	minTime, minSeconds = "-292273086-05-16T16:47:06Z", "-9223309901257974"
+	maxTime, maxSeconds = "292277025-08-18T07:12:54.999999999Z", "9223309901257974"
 )
 
 // time reads Unix seconds or RFC 3339, and returns Unix milliseconds.
@@ -41,13 +41,16 @@ func (f *form) time(name string, absent int64) int64 {
 	switch text {
 	case "":
 		return absent
-	case minTime:
+	case minTime, minSeconds:
 		return 0
-	case maxTime:
+	case maxTime, maxSeconds:
 		return wire.MaxTime
 	}
 	if t, err := time.Parse(time.RFC3339Nano, text); err == nil {
 		return t.UnixMilli()
+	}
+	if date, ok := wire.CompactDate(text); ok {
+		f.fail("%s=%s looks like a date, but a number is Unix seconds: write %s", name, text, date.Format(time.RFC3339))
 	}
 	ms, ok := parseSeconds(text)
 	if !ok {
@@ -70,6 +73,14 @@ func (f *form) duration(name string, absent int64) int64 {
 		f.fail("%s=%.60q is not a duration between 1ms and 290y: give seconds, or a duration such as 1h30m", name, text)
 	}
 	return ms
+}
+
+// lookback reads lookback_delta, for which zero asks for the default.
+func (f *form) lookback() int64 {
+	if text := f.Get("lookback_delta"); text == "0" || text == "0s" {
+		return 0
+	}
+	return f.duration("lookback_delta", 0)
 }
 
 // limit reads the most results that the asker wants. Zero means all.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
@@ -37,11 +38,11 @@ type endpoint func(r *http.Request) (reply, error)
 func New(engine *expr.Engine, asker func(*http.Request) string) http.Handler {
 	s := &server{engine, asker}
 	mux := http.NewServeMux()
+	// vmalert may send the last two, which Prometheus ignores too. It also sends a step with each instant query.
+	evaluating := []string{"query", "timeout", "lookback_delta", "limit", "stats", "nocache", "round_digits"}
 	for path, e := range map[string]endpoint{
-		// vmalert sends a step with each instant query, and nocache when it replays rules. Neither means anything here.
-		"query": taking(namingScope(s.instant), "query", "time", "step", "timeout", "lookback_delta", "limit", "stats", "nocache"),
-		"query_range": taking(namingScope(s.ranged),
-			"query", "start", "end", "step", "timeout", "lookback_delta", "limit", "stats", "nocache"),
+		"query":               taking(namingScope(s.instant), slices.Concat(evaluating, []string{"time", "step"})...),
+		"query_range":         taking(namingScope(s.ranged), slices.Concat(evaluating, []string{"start", "end", "step"})...),
 		"labels":              taking(s.labelNames, "match[]", "start", "end", "limit"),
 		"label/{name}/values": taking(s.labelValues, "match[]", "start", "end", "limit"),
 		"series":              taking(s.series, "match[]", "start", "end", "limit"),
@@ -49,6 +50,7 @@ func New(engine *expr.Engine, asker func(*http.Request) string) http.Handler {
 		// Grafana asks for these whether or not a dashboard uses them. The archive has none.
 		"query_exemplars":  always([]any{}),
 		"rules":            always(map[string][]any{"groups": {}}),
+		"alerts":           always(map[string][]any{"alerts": {}}),
 		"status/buildinfo": always(map[string]string{"version": semantics, "application": "Lacuna"}),
 	} {
 		for _, under := range Paths() {

@@ -41,35 +41,3 @@ func TestOpenAMisspeltLabelOfSeriesGetsNoWarningWithReadings(t *testing.T) {
 	_, body := a.post(t, "../../v1/readings", fmt.Sprintf(`metric=jobs&match={acount!="cms"}&from=%d&to=%d`, *minuteAt(0), *minuteAt(1)))
 	knowntest.Open(t, `"account":"cms"`, unless(strings.Contains(body, "spelling"), body))
 }
-
-// Each of two tails has one interval. It may hold that one's reading, and the next one's if that was a millisecond early.
-func TestOpenSeveralHolesCanEachHideAnEarlyReading(t *testing.T) {
-	t.Parallel()
-	a := startArchive(t)
-	a.declareAll(t, wire.Machine{Name: "app", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{
-		"jobs": {Period: 5 * wire.Second, Interval: wire.Minute},
-	}})
-	a.write(t, wire.Write{Marks: []wire.Mark{{Machine: "app", Metric: "jobs", Epoch: *minuteAt(1), Through: *minuteAt(5)}}})
-	answer, err := a.native.Query(t.Context(), wire.Query{Metric: "jobs", From: *minuteAt(0), To: *minuteAt(6), Over: "sum"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	knowntest.Open(t, `^got 3$`, unless(answer.Missing >= 4, answer.Missing))
-}
-
-func TestOpenEachSeriesCountsItsTargetsMissingScrapesAgain(t *testing.T) {
-	t.Parallel()
-	a := startArchive(t)
-	a.declareAll(t, slurm("head", "ayr", "slurm"))
-	missing := func() int64 {
-		answer, err := a.native.Evaluate(t.Context(), wire.Expression{Expr: "sum(rate(jobs[5m]))", Time: *minuteAt(5) - 1})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return answer.Series[0].Missing[0]
-	}
-	before := missing()
-	a.scrapes(t, "head", "slurm", 1, accounts(t, "atlas=45", "cms=15", "lhcb=5"))
-	after := missing()
-	knowntest.Open(t, `^got \[5 16\]$`, unless(after <= before, []int64{before, after}))
-}

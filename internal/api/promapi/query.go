@@ -16,11 +16,14 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
+// grafanaRuleHeader marks the queries of Grafana's alert rules.
+const grafanaRuleHeader = "FromAlert"
+
 func (s *server) instant(r *http.Request) (reply, error) {
 	f := &form{Values: r.Form}
 	at := expr.Instant(f.time("time", s.Now().UnixMilli()))
 	every := (&form{Values: r.Form}).duration("step", 0) // which is only a hint, so any text will do
-	return s.evaluate(r, f, expr.Request{At: at, Settling: expr.MoveBack, Every: every}, parser.ValueTypeVector)
+	return s.evaluate(r, f, expr.Request{At: at, Settling: expr.MoveBack, Every: every, ForRule: every > 0}, parser.ValueTypeVector)
 }
 
 func (s *server) ranged(r *http.Request) (reply, error) {
@@ -63,7 +66,8 @@ func executionError(err error) error {
 // evaluate answers a query whose series are a vector or a matrix, unless its expression has another type.
 func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind parser.ValueType) (_ reply, err error) {
 	f.require("query")
-	request.Asker, request.Lookback, request.Line = s.asker(r), f.duration("lookback_delta", 0), f.line(r)
+	request.Asker, request.Lookback, request.Line = s.asker(r), f.lookback(), f.line(r)
+	request.ForRule, request.Ties = request.ForRule || r.Header.Get(grafanaRuleHeader) == "true", true
 	timeout, limit := f.duration("timeout", 0), f.limit()
 	if f.err != nil {
 		return reply{}, f.err
@@ -76,6 +80,10 @@ func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind p
 	}
 	if request.Expr, err = expr.Parse(ctx, f.Get("query")); err != nil {
 		return reply{}, err
+	}
+	// The "for" of an alert would begin again whenever its series changed between the plain labels and those of the bounds.
+	if request.Line == "" && request.Every > 0 && expr.Chooses(request.Expr) {
+		request.Line = expr.AlertLine
 	}
 	if _, ranged := expr.Unwrap(request.Expr).(*parser.MatrixSelector); ranged && kind == parser.ValueTypeVector {
 		answer, err := s.readings(ctx, request, limit)

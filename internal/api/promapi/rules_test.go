@@ -2,7 +2,9 @@ package promapi_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -28,7 +30,9 @@ func TestARuleTrailsItsEvaluationsByAConstantLag(t *testing.T) {
 			w.Runs = append(w.Runs, wire.Run{Machine: "m", Metric: "jobs", Seq: sent + 1, Time: start.UnixMilli() + sent*1000, Values: []float64{5}})
 		}
 		a.write(t, w)
-		for address, rule := range map[string]string{"/certain": "jobs > 0", "/possible": "jobs > 0", "": `jobs{__lacuna__="upper"} > 0`} {
+		for rule, address := range map[string]string{
+			"jobs > 0": "/certain", "jobs < 99": "/possible", `jobs{__lacuna__="upper"} > 0`: "", "sum(jobs) > 0": "", "count(jobs > 0)": "",
+		} {
 			server, asked := connect(t, a.url+address), time.Now().Truncate(250*time.Millisecond)
 			value, _, _, err := server.Query(t.Context(), rule, asked)
 			if err != nil || len(value.(model.Vector)) != 1 {
@@ -196,5 +200,49 @@ func TestACellThatMayHaveNoValueIsNotGoodEnough(t *testing.T) {
 			}
 		}
 		a.send(t, "pdu", "volts", 0, wire.Minute, 230)
+	}
+}
+
+// The present is complete, so a panel gets it. A rule that did would pass over any reading that is a little late.
+func TestAnEvaluatorThatSaysSoIsTrailedWithoutACondition(t *testing.T) {
+	t.Parallel()
+	a, now := startArchive(t), time.Now().Truncate(time.Minute)
+	a.feed(t, "jobs", "a", now.Add(-10*time.Minute), time.Minute, func(int) int { return 11 })
+	for _, c := range []struct {
+		form, header string
+		trails       bool
+	}{{"", "", false}, {"&step=1m", "", true}, {"", "true", true}} {
+		r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, a.url+"/api/v1/query?query=sum(jobs)&time="+fmt.Sprint(now.Unix()+59)+c.form, nil)
+		r.Header.Set("FromAlert", c.header)
+		response, err := http.DefaultClient.Do(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var reply struct{ Data struct{ Result model.Vector } }
+		if err := errors.Join(json.NewDecoder(response.Body).Decode(&reply), response.Body.Close()); err != nil || len(reply.Data.Result) != 1 {
+			t.Fatal(reply, err)
+		}
+		if judged := reply.Data.Result[0].Timestamp.Time(); judged.Before(now.Add(59*time.Second)) != c.trails {
+			t.Errorf("%+v: the answer is for %v, in the minute from %v", c, judged, now)
+		}
+	}
+}
+
+// One machine of b is silent, and all of c. Other labels would end the "for" of their alerts.
+func TestAnEvaluatorsSeriesKeepTheirLabelsWhileTheyAreUncertain(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.sites(t, "jobs")
+	var reply struct{ Data struct{ Result model.Vector } }
+	_, body := a.post(t, "query", fmt.Sprint("step=300s&query=sum by (site) (jobs) > 50&time=", *minuteAt(20)/1000))
+	if err := json.Unmarshal([]byte(body), &reply); err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, s := range reply.Data.Result {
+		got = append(got, fmt.Sprint(s.Metric, s.Value))
+	}
+	if want := `{site="a"} 100, {site="b"} NaN, {site="c"} NaN`; strings.Join(got, ", ") != want {
+		t.Errorf("got %s, want %s", body, want)
 	}
 }

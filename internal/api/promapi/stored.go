@@ -43,7 +43,11 @@ func (s *server) targets(r *http.Request, in selection) (all []catalog.Source, _
 // listStored does a listing for a selection. Shards that cannot be read leave it short, with a warning.
 func (s *server) listStored(r *http.Request, in selection, l listing) error {
 	targets, err := s.targets(r, in)
-	span := model.Span{From: max(in.during.From, in.snapshot.Horizon, 0), To: min(in.during.To, s.Now().UnixMilli()+model.Day) + 1}
+	var hold int64 // for which a scrape before the range may count in it
+	for i := range targets {
+		hold = max(hold, expr.Interval(&targets[i]))
+	}
+	span := model.Span{From: max(max(in.during.From, 0)-hold+1, in.snapshot.Horizon, 0), To: min(in.during.To, s.Now().UnixMilli()+model.Day) + 1}
 	if err != nil || l.addFixed(targets, in.Selector) || span.Empty() {
 		return err
 	}
@@ -101,12 +105,11 @@ type declarers struct {
 	period           int64 // the longest
 }
 
-// addTargets adds those of a selection to the declarers of each metric that they have stored, or of the one that it names.
+// addTargets adds those of a selection to the declarers of each metric that they have stored.
 func (s *server) addTargets(r *http.Request, in selection, byMetric map[string]declarers, answer *reply) error {
 	targets, err := s.targets(r, in)
-	metrics := []string{in.Metric()}
-	if err == nil && in.Metric() == "" {
-		metrics = nil
+	var metrics []string
+	if err == nil {
 		add := func(set labels.Labels) { metrics = append(metrics, set.Get(expr.NameLabel)) }
 		err = s.listStored(r, in, listing{points.Labels, points.Only(expr.NameLabel), add, answer})
 	}

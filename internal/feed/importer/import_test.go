@@ -115,7 +115,7 @@ func (h *history) expect(picture string, missing int64) {
 var stories = map[string]func(*history){
 	"an empty value and a silence are unknown": func(h *history) {
 		s := h.load(rows(0, "e12e34  567e"))
-		h.expect("?12?34??567?", 5+4)
+		h.expect("?12?34??567?", 5+7)
 		if before := h.held(begin+interval, begin+3*interval-interval/20); before.Missing != 0 {
 			h.t.Errorf("the hole spreads to the readings before it: %+v", before.Report)
 		}
@@ -137,7 +137,7 @@ var stories = map[string]func(*history){
 			!reflect.DeepEqual(before, h.held(0, begin+model.Day)) {
 			h.t.Errorf("got %+v, then %+v", first, second)
 		}
-		h.expect("12?3??56?7?", 5+4)
+		h.expect("12?3??56?7?", 5+6)
 	},
 	"the next file, an earlier one, and one in between": func(h *history) {
 		h.load(rows(8, "123"))
@@ -216,7 +216,7 @@ var stories = map[string]func(*history){
 	"a faster file shortens the interval": func(h *history) {
 		h.load(rows(0, "11111  111"))
 		h.load(steady(begin+10*interval, 60_000, 10) + steady(begin+13*interval, 60_000, 10))
-		h.expect("11111??11111?11", 3*5+3)
+		h.expect("11111??11111?11", 3*5+4)
 	},
 	"an import that was cut short before its marks": func(h *history) {
 		h.declareWithoutHold()

@@ -39,6 +39,9 @@ func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 	case rest != nil:
 		op, other = atAnyStep(bounds.Share), rest
 	}
+	if compares && c.Ties {
+		op = withTies(op, e.ReturnBool)
+	}
 	keepsName := compares && !e.ReturnBool
 	if !isScalar(other) {
 		hasSeries := func(matchers []*labels.Matcher) bool { return c.selector(matchers).hasSeries() }
@@ -51,6 +54,21 @@ func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 		return n
 	}
 	return n.then(vector.withoutNames)
+}
+
+// withTies returns a comparison that takes two figures for equal if rounding cannot tell them apart.
+func withTies(compare stepOperator, returnsBool bool) stepOperator {
+	return func(a, b bounds.Point, step int) bounds.Point {
+		if !bounds.Ties(a, b) {
+			return compare(a, b, step)
+		}
+		ruled := compare(a.At(a.Lower), b.At(a.Lower), step)
+		if returnsBool {
+			return ruled
+		}
+		a.Presence = ruled.Presence
+		return a
+	}
 }
 
 // restOfShare returns b if an expression is a / (a + b) or a / (b + a), where a is one native question. Otherwise

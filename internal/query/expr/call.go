@@ -27,12 +27,23 @@ func withUpToTwo(name string, f func(p, a, b bounds.Point) bounds.Point) pointFu
 	}
 }
 
+// wholeIfTied takes a figure for the nearest whole number if rounding cannot tell them apart.
+func wholeIfTied(p bounds.Point, _ []bounds.Point) bounds.Point {
+	if whole := math.Round(p.Lower); bounds.Ties(p, bounds.Exactly(whole)) {
+		return p.At(whole)
+	}
+	return p
+}
+
 func (c *compiler) call(e *parser.Call, s scope) node {
 	name, clock := e.Func.Name, c.scalar(func(t int64) float64 { return float64(t) / 1000 })
 	if f, ok := bounds.Functions[name]; ok {
 		operand := clock // of the calendar's functions, if they have no other
 		if len(e.Args) > 0 {
 			operand = c.node(e.Args[0], s)
+		}
+		if c.Ties && (name == "floor" || name == "ceil" || name == "sgn") {
+			operand = c.filtering(operand, nil, wholeIfTied)
 		}
 		return c.pointwise(operand, nil, withUpToTwo(name, func(p, _, _ bounds.Point) bounds.Point { return f(p) }))
 	}
@@ -62,8 +73,7 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 	case "histogram_quantile":
 		return c.histogramQuantile(e, s)
 	case "timestamp":
-		return c.fail(unsupported("the function timestamp",
-			`a level has none; to find silent sources, write count_over_time(load{__lacuna__="missing"}[5m]) > 0`))
+		return c.timestamp(e.Args[0], clock, s)
 	}
 	return c.fail(unsupported("the function "+name, "it is for native histograms or other kinds of data that are not stored"))
 }

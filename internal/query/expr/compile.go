@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -79,6 +81,8 @@ type compiler struct {
 	selectors map[*labels.Matcher]*compiledSelector
 	// prunings has the parts of whose series only some labels are needed.
 	prunings map[parser.Expr]pruning
+	// counted has the parts whose counts of missing readings are seen.
+	counted map[parser.Expr]bool
 	// defaults is nil until a subquery needs its resolution.
 	defaults *defaults
 	err      error
@@ -92,7 +96,7 @@ type compiledSelector struct {
 
 func (e *evaluation) newCompiler() *compiler {
 	return &compiler{
-		evaluation: e, uses: map[string]int{},
+		evaluation: e, uses: map[string]int{}, counted: map[parser.Expr]bool{},
 		selectors: map[*labels.Matcher]*compiledSelector{}, prunings: map[parser.Expr]pruning{},
 	}
 }
@@ -119,7 +123,9 @@ func (e *evaluation) compile(holes holeRule) (*program, error) {
 	}
 	c.checkSummed()
 	whole := scope{when: func(at Instants) (Instants, float64) { return at, 0 }}
-	if c.root = c.node(e.Expr, whole); c.moodOf(e.Expr, whole) == certainly {
+	c.counted[e.Expr] = e.ShowsMissing || slices.Contains(c.variantsOf(e.Expr), Missing)
+	c.root = c.node(e.Expr, whole)
+	if c.moodOf(e.Expr, whole) == certainly {
 		c.root, c.isCertain = c.root.then(c.certainOnly), true
 	}
 	all := c.pushDown(Unwrap(e.Expr))
@@ -162,6 +168,9 @@ func Unwrap(e parser.Expr) parser.Expr {
 // node compiles a part. Once that has run, only its result stays on the account of memory.
 func (c *compiler) node(e parser.Expr, s scope) node {
 	run := c.operator(Unwrap(e), s.below())
+	if c.counted[e] && c.err == nil {
+		run = c.recounted(e, run)
+	}
 	return func(at Instants) (vector, error) {
 		before := c.held - c.sharedBytes()
 		v, err := run(at)
@@ -170,6 +179,11 @@ func (c *compiler) node(e parser.Expr, s scope) node {
 		}
 		if e.Type() == parser.ValueTypeVector {
 			v = v.withoutAbsent()
+		}
+		if c.holes == ignoreHoles { // the operators above then go by the values that are shown
+			if err := c.update(v, at.Count, func(p bounds.Point, _ int) bounds.Point { return p.WithoutLosses() }); err != nil {
+				return nil, err
+			}
 		}
 		if err := c.ruleOut(v); err != nil {
 			return nil, err

@@ -15,6 +15,20 @@ func (r *Result) Decided() bool {
 	})
 }
 
+// hasCondition reports whether any part of an expression compares values, or asks which series there are.
+func hasCondition(e parser.Expr) (has bool) {
+	parser.Inspect(e, func(node parser.Node, _ []parser.Node) error {
+		switch node := node.(type) {
+		case *parser.BinaryExpr:
+			has = has || node.Op.IsComparisonOperator() || node.Op == parser.LAND || node.Op == parser.LUNLESS
+		case *parser.Call:
+			has = has || node.Func.Name == "absent" || node.Func.Name == "absent_over_time"
+		}
+		return nil
+	})
+	return has
+}
+
 // Chooses reports whether an expression asks which series pass, and not only what their values are.
 func Chooses(e parser.Expr) bool {
 	switch e := Unwrap(e).(type) {

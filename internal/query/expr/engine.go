@@ -42,6 +42,8 @@ type Archive interface {
 		ctx context.Context, asker string, s wire.Selection, w gist.Windows, use func([]query.SourceGists) error,
 	) error
 	Points(ctx context.Context, asker string, q *points.Question, use func([]points.Row) error) error
+	OverruledMatchers(ctx context.Context, c query.SeriesChoice) ([]int, error)
+	CheckGrouping(ctx context.Context, c query.SeriesChoice, label string) error
 	// Targets, Narrow and Run work in the asker's share of the cores.
 	Targets(ctx context.Context, asker string, s *inventory.Snapshot, names, matchers catalog.Matchers) ([]catalog.Selected, error)
 	Narrow(
@@ -95,6 +97,12 @@ type Request struct {
 	Settling Settling
 	// Every, unless 0, is the interval of the evaluator that asks. It may ask at any time within that.
 	Every int64
+	// ForRule tells that the asker has said that it evaluates a rule.
+	ForRule bool
+	// ShowsMissing tells that the asker sees each point's count, even if the expression does not choose that variant.
+	ShowsMissing bool
+	// Ties makes complete figures equal if rounding cannot tell them apart; see [bounds.Ties].
+	Ties  bool
 	Asker string
 	// Lookback, unless 0, makes a bare selector the last reading in so many milliseconds, and not the level.
 	Lookback int64
@@ -174,9 +182,11 @@ type evaluation struct {
 	*Engine
 	Request
 	Notes
-	ctx   context.Context
-	now   int64
-	basis *query.Basis
+	// written is the expression as it was asked. Expr is what [evaluation.interpret] has made of it.
+	written parser.Expr
+	ctx     context.Context
+	now     int64
+	basis   *query.Basis
 	// held is the memory of the vectors in hand, and shared those of the leaves that the expression repeats.
 	held   int64
 	shared map[sharedKey]vector
@@ -199,12 +209,9 @@ func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
 	if r.Settling == LeaveOut && g.Later != nil {
 		now = g.Later
 	}
-	if r.Expr != nil && goesByLabels(r.Expr) {
-		ctx = query.ByLabels(ctx)
-	}
 	basis := new(query.Basis)
 	return &evaluation{
-		Engine: g, Request: r, ctx: basis.In(ctx), basis: basis, now: now().UnixMilli(),
+		Engine: g, Request: r, written: r.Expr, ctx: basis.In(ctx), basis: basis, now: now().UnixMilli(),
 		shared: map[sharedKey]vector{}, found: map[string]bool{}, labelled: map[string]bool{},
 	}
 }
@@ -223,7 +230,7 @@ func (g *Engine) Evaluate(ctx context.Context, r Request) (*Result, error) {
 }
 
 const (
-	// Declarations and retractions may never pause, so only the first strictTries are given up for them.
+	// Retractions may never pause, so only the first strictTries are given up for them.
 	strictTries = 2
 	mostTries   = 10
 )
@@ -243,7 +250,7 @@ func (e *evaluation) evaluateOneState() (*Result, error) {
 			return nil, err
 		}
 	}
-	return nil, wire.Unavailablef("what the expression selects was corrected during each of %d tries: ask again, or narrow it", mostTries)
+	return nil, wire.Unavailablef("what the expression selects was corrected or added to during each of %d tries: ask again, or narrow it", mostTries)
 }
 
 // evaluate compiles on the node's own inventory, which the leaves' questions bring up to date. If the newer one gives
@@ -251,7 +258,7 @@ func (e *evaluation) evaluateOneState() (*Result, error) {
 func (e *evaluation) evaluate() (*Result, error) {
 	for {
 		before := e.Inventory.Current()
-		p, err := e.compile(boundHoles)
+		p, err := e.prepare()
 		if err != nil {
 			return nil, err
 		}
@@ -265,7 +272,8 @@ func (e *evaluation) evaluate() (*Result, error) {
 		case e.Inventory.Current().Version == before.Version || e.ctx.Err() != nil:
 			return result, err
 		default:
-			if newer, refusal := e.compile(boundHoles); refusal != nil || slices.Equal(newer.assumed, p.assumed) {
+			evaluated := e.Expr
+			if newer, refusal := e.prepare(); refusal != nil || slices.Equal(newer.assumed, p.assumed) && e.Expr.String() == evaluated.String() {
 				return result, cmp.Or(err, refusal)
 			}
 		}
@@ -273,6 +281,14 @@ func (e *evaluation) evaluate() (*Result, error) {
 			return nil, err
 		}
 	}
+}
+
+// prepare interprets and compiles the expression on the node's own inventory.
+func (e *evaluation) prepare() (*program, error) {
+	if err := e.interpret(); err != nil {
+		return nil, err
+	}
+	return e.compile(boundHoles)
 }
 
 // forget drops what an attempt has gathered.

@@ -56,6 +56,12 @@ func (a emptyArchive) Points(ctx context.Context, asker string, q *points.Questi
 	return err
 }
 
+func (emptyArchive) OverruledMatchers(context.Context, query.SeriesChoice) ([]int, error) {
+	return nil, nil
+}
+
+func (emptyArchive) CheckGrouping(context.Context, query.SeriesChoice, string) error { return nil }
+
 func (emptyArchive) Targets(context.Context, string, *inventory.Snapshot, catalog.Matchers, catalog.Matchers) ([]catalog.Selected, error) {
 	return nil, nil
 }

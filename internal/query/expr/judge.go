@@ -23,14 +23,20 @@ func (c *compiler) judgeOf(operand parser.Expr, s scope, comesOut bool) judge {
 	if s.inner {
 		return judge(Plain)
 	}
+	c.counted[operand] = named == judge(Missing)
 	if named != judge(Plain) || !comesOut {
 		return named
 	}
 	return judge(c.Bound)
 }
 
+// variantsOf is [Variants] with the selectors that are compiled already.
+func (c *compiler) variantsOf(part parser.Expr) []Variant {
+	return variantsOf(part, func(matchers []*labels.Matcher) Selector { return c.selector(matchers).Selector })
+}
+
 func (c *compiler) namedJudge(operand parser.Expr) judge {
-	named := variantsOf(operand, func(matchers []*labels.Matcher) Selector { return c.selector(matchers).Selector })
+	named := c.variantsOf(operand)
 	if len(named) == 1 && slices.Contains([]Variant{Lower, Upper, Missing}, named[0]) {
 		return judge(named[0])
 	}

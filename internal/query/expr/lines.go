@@ -22,9 +22,11 @@ const (
 	PossibleLine Line = "possible"
 	// ObservedLine has what the stored readings alone give.
 	ObservedLine Line = "observed"
+	// AlertLine is PossibleLine with NaN for every uncertain value, since the asker may be recording the values.
+	AlertLine Line = "alert"
 )
 
-// Lines lists them all.
+// Lines lists the lines that an address can choose.
 var Lines = []Line{CertainLine, PossibleLine, ObservedLine}
 
 // drawLines replaces each uncertain point of a result by one figure, or drops it, and warns of that.
@@ -118,7 +120,7 @@ func (e *evaluation) markPassing(v vector, of parser.Expr) {
 		switch {
 		case binary.Op == parser.LOR: // which has marked both its sides
 			return
-		case !compares || binary.ReturnBool || c.AsksAbove() == c.Flipped().AsksAbove():
+		case e.Line == AlertLine || !compares || binary.ReturnBool || c.AsksAbove() == c.Flipped().AsksAbove():
 		case c.AsksAbove() == (e.Line == CertainLine):
 			bound = Lower
 		default:

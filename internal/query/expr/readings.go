@@ -156,9 +156,11 @@ type Stored struct {
 // Readings evaluates a request whose expression is a range selector, at its first instant. It returns the series
 // in order, and when their window ends.
 func (g *Engine) Readings(ctx context.Context, request Request) (_ []Stored, end int64, _ Notes, _ error) {
-	selector := Unwrap(request.Expr).(*parser.MatrixSelector)
 	c := g.begin(ctx, request).newCompiler()
-	p := c.planRange(selector)
+	if err := c.interpret(); err != nil {
+		return nil, 0, Notes{}, c.explain(err)
+	}
+	p := c.planRange(Unwrap(c.Expr).(*parser.MatrixSelector))
 	if c.err != nil {
 		return nil, 0, Notes{}, c.err
 	}

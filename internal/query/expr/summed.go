@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // counterFunctions take a fall for a reset.
@@ -19,6 +20,7 @@ func (c *compiler) checkSummed() {
 	}
 	parser.Inspect(c.Expr, func(node parser.Node, path []parser.Node) error {
 		if e, ok := node.(*parser.VectorSelector); ok && len(e.LabelMatchers) > 0 {
+			c.fail(c.checkInstance(e, path))
 			// The question that the selector becomes is checked for its own range.
 			if use := useOf(path); len(use.Labels)+len(use.Merged) > 0 || use.Counter != "" {
 				s := c.selector(e.LabelMatchers)
@@ -29,6 +31,36 @@ func (c *compiler) checkSummed() {
 		}
 		return nil
 	})
+}
+
+// checkInstance refuses a use of the label instance on a stream that a relay may have fed. Its instance has become its machine.
+func (c *compiler) checkInstance(e *parser.VectorSelector, path []parser.Node) error {
+	s := c.selector(e.LabelMatchers).Selector
+	isOnInstance := func(m *catalog.Matcher) bool { return m.Name == catalog.InstanceLabel && !m.TakesAnyValue() }
+	if !slices.Contains(useOf(path).Labels, catalog.InstanceLabel) && !slices.ContainsFunc(s.Machines, isOnInstance) {
+		return nil
+	}
+	snapshot, span := c.Inventory.Current(), c.spanOf(e, path)
+	metrics := snapshot.StreamMetrics(s.Names)
+	if len(metrics) == 0 {
+		return nil
+	}
+	machines, err := c.Archive.Narrow(c.ctx, c.Asker, snapshot, slices.DeleteFunc(slices.Clone(s.Machines), isOnInstance), nil)
+	if err != nil {
+		return err
+	}
+	for _, metric := range metrics {
+		for _, selected := range snapshot.Select(metric, machines) {
+			for _, source := range selected.Sources {
+				inRange := source.Start < span.To && source.HeldTo() > span.From
+				if inRange && source.Target == nil && wire.LooksRelayed(source.Period, source.Interval) && source.Machine.Label(catalog.InstanceLabel) == "" {
+					return unanswerable("%s of machine %q is a stream, which keeps no label instance: "+
+						"write machine in its place, or relay the metric with --series", metric, source.Machine.Name)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // useOf returns what the operators above a selector need of its sources. The outermost comes first in path.
@@ -61,18 +93,11 @@ func useOf(path []parser.Node) (use catalog.Use) {
 				use.Merged = append(use.Merged, own(e.VectorMatching.MatchingLabels)...)
 			}
 		case *parser.Call:
-			switch name := e.Func.Name; {
-			case slices.Contains(counterFunctions, name):
-				use.Counter = name
-			case name == "label_replace":
-				need(textOf(e.Args[3]))
-				made = append(made, textOf(e.Args[1]))
-			case name == "label_join":
-				for _, source := range e.Args[3:] {
-					need(textOf(source))
-				}
-				made = append(made, textOf(e.Args[1]))
+			if slices.Contains(counterFunctions, e.Func.Name) {
+				use.Counter = e.Func.Name
 			}
+			need(labelsRead(e)...)
+			made = append(made, labelSet(e))
 		}
 	}
 	return use
@@ -91,6 +116,27 @@ func goesByLabels(e parser.Expr) (does bool) {
 		return nil
 	})
 	return does
+}
+
+// labelsRead returns the labels from which label_replace or label_join makes another. Other functions read none.
+func labelsRead(e *parser.Call) (names []string) {
+	switch e.Func.Name {
+	case "label_replace":
+		return []string{textOf(e.Args[3])}
+	case "label_join":
+		for _, source := range e.Args[3:] {
+			names = append(names, textOf(source))
+		}
+	}
+	return names
+}
+
+// labelSet returns the label that label_replace or label_join sets, and "" for other functions.
+func labelSet(e *parser.Call) string {
+	if e.Func.Name == "label_replace" || e.Func.Name == "label_join" {
+		return textOf(e.Args[1])
+	}
+	return ""
 }
 
 func textOf(e parser.Expr) string {

@@ -19,9 +19,10 @@ const (
 	catchingUp = 2000
 )
 
-// isRule tells whether the asker acts on what certainly or possibly passes, again and again as time goes on.
+// isRule tells whether the asker may act on what passes, again and again as time goes on. Not every evaluator says that it
+// is one, so any instant query with a condition counts.
 func (e *evaluation) isRule(p *program) bool {
-	return e.Line == CertainLine || e.Line == PossibleLine || p.judges && e.Settling == MoveBack
+	return e.ForRule || e.Line == CertainLine || e.Line == PossibleLine || e.Settling == MoveBack && (p.judges || hasCondition(e.Expr))
 }
 
 // patience returns how long after its instant a rule's request may come, and still be moved by exactly the lag.

@@ -46,7 +46,20 @@ type Question struct {
 	MaxRows int64
 	// Cuts gives a list that has more its first MaxRows, in the order of their labels. Otherwise it is refused.
 	Cuts bool
+	// Only limits the answer to a part. The asked node sees to that, so it does not travel.
+	Only Part
 }
+
+// Part is some of the rows that a selector has.
+type Part int
+
+// The parts.
+const (
+	Everything Part = iota
+	OnlyStreams
+	// OnlyUnseen leaves out streams and stored series, so each target's absent scrapes count once.
+	OnlyUnseen
+)
 
 // Lists tells whether the question needs no values.
 func (q *Question) Lists() bool { return q.Function == Labels || q.Function == LabelNames }

@@ -140,6 +140,23 @@ func (p Point) Outer() Point {
 	return p.within(least, most, p.MayBeNaN)
 }
 
+// lastDigitsShare is the share of a figure, or of 1, that a long chain of roundings may have lost.
+const lastDigitsShare = 1e-12
+
+// Ties reports whether two complete figures may differ only by their rounding. Either they have the same value, as two rates of
+// equal counters have, or they have lost no more than last digits and may be equal.
+func Ties(a, b Point) bool {
+	if !a.lost && !b.lost || a.Missing+b.Missing > 0 || !a.Known() || !b.Known() {
+		return false
+	}
+	x, y := a.widest(), b.widest()
+	lost := x.Upper - x.Lower + (y.Upper - y.Lower)
+	return a.Lower == b.Lower || x.Lower <= y.Upper && y.Lower <= x.Upper && lost <= lastDigitsShare*max(1, math.Abs(a.Lower))
+}
+
+// WithoutLosses returns the point as if its bounds had not been rounded.
+func (p Point) WithoutLosses() Point { return p.between(p.Lower, p.Upper) }
+
 // widest returns the point with bounds that allow for all that was lost.
 func (p Point) widest() Point {
 	p.Lower, p.Upper = p.widestBounds()

@@ -88,6 +88,9 @@ func WindowFunctionNamed(name string) (WindowFunction, bool) {
 	return f, ok
 }
 
+// LastTime is the function that gives the time of a window's last sample, in seconds. Only timestamp calls it.
+const LastTime = "ts_of_last_over_time"
+
 var windowFunctions = map[string]WindowFunction{
 	"sum_over_time":     {fewest: 1, bound: (*doubtful).total, carry: carryBy(sum), adds: true},
 	"avg_over_time":     unordered(avg, carryBy(avg)).adding(),
@@ -99,6 +102,7 @@ var windowFunctions = map[string]WindowFunction{
 
 	"first_over_time": {fewest: 1, bound: (*doubtful).first, carry: carryBy(firstOf)},
 	"last_over_time":  {fewest: 1, bound: (*doubtful).last, carry: carryBy(lastOf)},
+	LastTime:          {fewest: 1, bound: (*doubtful).lastTime},
 	"changes":         {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", gist.Changes, 2) }, Gist: gist.Changes},
 	"resets":          {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", gist.Resets, 1) }, Gist: gist.Resets},
 
@@ -283,6 +287,24 @@ func (w *doubtful) total() Point {
 		}
 	}
 	return sum(points)
+}
+
+// lastTime is [LastTime]. It lies between the last sample that is certain, or else the first that is possible, and the last that is possible.
+func (w *doubtful) lastTime() Point {
+	first, certain, last := w.To, w.From, w.From
+	if n := len(w.Samples); n > 0 {
+		certain, last = w.Samples[n-1].T, w.Samples[n-1].T
+	}
+	for _, d := range w.Doubts {
+		first, last = min(first, d.First), max(last, d.Last)
+		if d.certain() > 0 {
+			certain = max(certain, d.First)
+		}
+	}
+	if w.certain() == 0 {
+		certain = first
+	}
+	return Point{}.within(seconds(certain), seconds(last), false)
 }
 
 // number is count_over_time.

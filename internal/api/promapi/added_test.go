@@ -1,0 +1,223 @@
+package promapi_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// relayed declares a machine as a relay does, and stores ten scrapes. Each sample is given the number of its scrape.
+func (a *archive) relayed(t *testing.T, m wire.Machine, target map[string]string, samples func(n int) []scrape.Sample) {
+	t.Helper()
+	m.Start, m.Streams = minuteAt(0), map[string]wire.Stream{"target/node": {
+		Period: wire.Minute, Hold: wire.Minute, Target: &wire.Target{Labels: target, Profile: []scrape.Rule{{Pattern: "node_.*"}}},
+	}}
+	a.declare(t, m)
+	var scrapes []scrape.Scrape
+	for n := range 10 {
+		s, err := scrape.New(samples(n)...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		scrapes = append(scrapes, s)
+	}
+	a.scrapes(t, m.Name, "node", 1, scrapes...)
+}
+
+// expectValues checks the sorted values that each expression gives in minute 8, or else a part of its refusal.
+func (a *archive) expectValues(t *testing.T, line string, want map[string]string) {
+	t.Helper()
+	for expr, text := range want {
+		var reply struct {
+			Data  struct{ Result model.Vector }
+			Error string
+		}
+		_, body := a.post(t, "query", fmt.Sprint("lacuna=", line, "&time=", *minuteAt(8)/1000+7, "&query=", url.QueryEscape(expr)))
+		if err := json.Unmarshal([]byte(body), &reply); err != nil {
+			t.Fatal(err)
+		}
+		var values []string
+		for _, s := range reply.Data.Result {
+			values = append(values, s.Value.String())
+		}
+		slices.Sort(values)
+		part, isRefusal := strings.CutPrefix(text, "refused: ")
+		if isRefusal && !strings.Contains(reply.Error, part) || !isRefusal && strings.Join(values, " ")+reply.Error != text {
+			t.Errorf("%s %s gives %s, want %q", line, expr, body, text)
+		}
+	}
+}
+
+func nodeExporter(load float64, architecture string) func(int) []scrape.Sample {
+	return func(int) []scrape.Sample {
+		return []scrape.Sample{
+			{Series: seriesOf("node_load1"), Value: load},
+			{Series: seriesOf("node_cpu", "cpu", "0"), Value: 2}, {Series: seriesOf("node_cpu", "cpu", "1"), Value: 3},
+			{Series: seriesOf("node_uname_info", "machine", architecture, "release", "6.1"), Value: 1},
+		}
+	}
+}
+
+func startTwoNodes(t *testing.T) *archive {
+	a := startArchive(t)
+	a.relayed(t, wire.Machine{Name: "wn1", Site: "ayr"}, map[string]string{"job": "node", "instance": "wn1:9100"}, nodeExporter(10, "x86_64"))
+	a.relayed(t, wire.Machine{Name: "wn2", Site: "ayr"}, map[string]string{"job": "node", "instance": "wn2:9100"}, nodeExporter(50, "aarch64"))
+	return a
+}
+
+// The values are those of a Prometheus that has scraped the two exporters.
+func TestTheAddedLabelsPartNothingThatPrometheusJoins(t *testing.T) {
+	t.Parallel()
+	startTwoNodes(t).expectValues(t, "", map[string]string{
+		`sum without (instance) (node_load1)`:                                                       "60",
+		`max without (instance, cpu) (max_over_time(node_cpu[5m]))`:                                 "3",
+		`topk without (instance) (1, node_load1)`:                                                   "50",
+		`max_over_time(sum without (instance) (node_load1)[5m:1m])`:                                 "60",
+		`node_load1 + ignoring (instance) group_left sum without (instance) (node_load1)`:           "110 70",
+		`sum by (job) (node_load1) - ignoring (instance) group_right node_load1`:                    "10 50",
+		`node_load1 unless ignoring (instance) node_load1 > 20`:                                     "",
+		`node_load1{instance="wn2:9100"} - ignoring (instance) (node_load1 < 20)`:                   "40",
+		`node_load1 / sum by (job, instance) (node_cpu)`:                                            "10 2",
+		`sum by (instance) (node_cpu) * ignoring (job) node_load1`:                                  "250 50",
+		`(node_load1 * on (job, instance) node_uname_info) and node_load1 > 20`:                     "50",
+		`sum by (job) (node_load1) / sum without (instance, cpu) (node_cpu)`:                        "6",
+		`sum without (cpu) (label_replace(node_load1, "instance", "all", "", ""))`:                  "60",
+		`label_replace(node_load1 < 20, "instance", "wn2:9100", "", "") + node_load1`:               "60",
+		`(sum by (job) (node_cpu) * on (job) group_left (instance) (node_load1 > 20)) - node_load1`: "450",
+		// These do not lean on instance, or know of Lacuna's labels.
+		`sum without (cpu) (node_cpu) * on (machine) node_load1`:         "250 50",
+		`sum by (machine) (sum without (instance, cpu) (node_cpu))`:      "5 5",
+		`sum by (site, job) (node_load1) / sum by (job) (node_load1)`:    "",
+		`node_load1 or vector(0)`:                                        "0 10 50",
+		`sum without (machine, instance, job) (node_load1) or vector(0)`: "0 60",
+	})
+}
+
+func TestMachineGoesWithAnyLabelThatItWasNamedAfter(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.relayed(t, wire.Machine{Name: "wn1", Site: "ayr"}, map[string]string{"host": "wn1"}, nodeExporter(10, "x86_64"))
+	a.relayed(t, wire.Machine{Name: "wn2", Site: "ayr"}, map[string]string{"host": "wn2"}, nodeExporter(50, "x86_64"))
+	a.relayed(t, wire.Machine{Name: "wn1@troon", Site: "troon"}, map[string]string{"host": "wn1"}, nodeExporter(7, "x86_64"))
+	a.expectValues(t, "", map[string]string{
+		`sum without (host) (node_load1)`:                   "60 7",
+		`sum without (host) (node_load1{site="troon"})`:     "7",
+		`node_load1 unless ignoring (host) node_load1 > 20`: "7",
+	})
+}
+
+func TestAMatcherMeansTheSeriesOwnLabelIfOnlyThatHasItsValue(t *testing.T) {
+	t.Parallel()
+	a := startTwoNodes(t)
+	a.relayed(t, wire.Machine{Name: "far", Site: "bern"}, map[string]string{"job": "far", "site": "troon"}, nodeExporter(300, "riscv64"))
+	a.expectValues(t, "", map[string]string{
+		`sum(node_load1{job="node"} and on (instance) node_uname_info{machine!="aarch64"})`: "10",
+		`count(node_uname_info{machine="aarch64"})`:                                         "1",
+		`count(count_over_time(node_uname_info{machine=~"x86.*|riscv64"}[5m] offset 1m))`:   "2",
+		`count(node_uname_info{machine!~".*64"})`:                                           "",
+		`count(node_uname_info{machine!~"x86_64|"})`:                                        "2",
+		`count(node_uname_info{machine="wn1"})`:                                             "1",
+		`count(node_uname_info{machine!="sparc"})`:                                          "3",
+		`sum(node_load1{site="troon"})`:                                                     "300",
+		`sum(node_load1{site!="troon"})`:                                                    "60",
+		`sum by (site) (node_load1{site="bern"})`:                                           "300",
+		`count by (machine) (node_uname_info)`:                                              "refused: exported_machine",
+		`node_load1 * on (instance) group_left (machine) node_uname_info`:                   "refused: exported_machine",
+		`label_replace(node_uname_info, "arch", "$1", "machine", "(.*)")`:                   "refused: exported_machine",
+		`count by (machine) (node_uname_info{exported_machine=~".*"})`:                      "1 1 1",
+		`sum by (machine) (node_load1 * on (machine) group_left (release) node_uname_info)`: "10 300 50",
+	})
+	if _, body := a.post(t, "label/instance/values", `match[]=node_uname_info{machine="aarch64"}`); !strings.Contains(body, `["wn2:9100"]`) {
+		t.Errorf("the instances of one architecture are %s", body)
+	}
+	answer, err := a.native.Query(t.Context(), wire.Query{
+		Metric: "node_uname_info", Match: `machine!="aarch64"`, From: *minuteAt(1), To: *minuteAt(2), Across: "count",
+	})
+	if err != nil || answer.Series[0].Observed[0] != 2 {
+		t.Errorf("a query gives %+v, %v; want a count of 2", answer, err)
+	}
+}
+
+func TestAMatcherForAnOverruledValueOfAMachinesLabelIsRefused(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.relayed(t, wire.Machine{Name: "wn1", Site: "ayr", Labels: map[string]string{"cpu": "epyc"}}, nil, nodeExporter(10, "x86_64"))
+	a.expectValues(t, "", map[string]string{
+		`sum(node_cpu{cpu!="0"})`: "refused: exported_cpu", `sum(node_cpu{cpu="epyc"})`: "5", `sum(node_cpu{cpu!="xeon"})`: "5",
+	})
+}
+
+// No call has failed, so the two counters are equal in every scrape.
+func TestRatesOfEqualCountersAreEqual(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.relayed(t, wire.Machine{Name: "head", Site: "ayr"}, nil, func(n int) []scrape.Sample {
+		calls := float64(10_000 + 103*n + n*n%7)
+		return []scrape.Sample{{Series: seriesOf("node_calls"), Value: calls}, {Series: seriesOf("node_good"), Value: calls}}
+	})
+	const good, calls = "rate(node_good[7m])", "rate(node_calls[7m])"
+	for _, line := range []string{"", "certain", "possible", "observed"} {
+		a.expectValues(t, line, map[string]string{
+			good + " / " + calls + " < 1": "", "100 * " + good + " / " + calls + " < 100": "", calls + " - " + good + " > 0": "",
+			"sum(" + good + ") != sum(" + calls + ")": "", good + " / " + calls + " >= 1": "1", good + " < bool " + calls: "0",
+			"floor(" + good + " / " + calls + ")": "1", "sgn(" + good + " - " + calls + ") != 0": "",
+		})
+	}
+	a.expectValues(t, "observed", map[string]string{"(" + good + " / " + calls + ") % 1": "0"})
+}
+
+func TestTimestampGivesTheTimeOfTheScrapeThatCounts(t *testing.T) {
+	t.Parallel()
+	a := startTwoNodes(t)
+	a.declareAll(t, wire.Machine{Name: "m", Site: "ayr", Start: minuteAt(0), Streams: jobs(wire.Minute, 3*wire.Minute)})
+	a.write(t, wire.Write{Runs: []wire.Run{{Machine: "m", Metric: "jobs", Seq: 1, Time: *minuteAt(7) + 5000, Values: []float64{1}}}})
+	a.expectValues(t, "", map[string]string{
+		`time() - timestamp(node_load1)`:                 "7 7",
+		`time() - timestamp(node_load1 offset 2m)`:       "127 127",
+		`time() - timestamp(sum(node_load1))`:            "0",
+		`time() - timestamp(jobs offset 1m)`:             "62",
+		`time() - timestamp(jobs)`:                       "0 62", // a later reading may be missing
+		`count(timestamp(node_load1 > 20 or vector(1)))`: "2",
+	})
+}
+
+func TestTheCatalogHasTheSeriesThatCountInARange(t *testing.T) {
+	t.Parallel()
+	a, between := startTwoNodes(t), *minuteAt(3)/1000+20
+	if _, body := a.post(t, "series", fmt.Sprint("match[]=node_load1&start=", between, "&end=", between+10)); !strings.Contains(body, "wn1") {
+		t.Errorf("a range between two scrapes has %s", body)
+	}
+	for metric, described := range map[string]bool{"node_load1": true, "node_never_seen": false} {
+		if _, body := a.post(t, "metadata", "metric="+metric); strings.Contains(body, metric) != described {
+			t.Errorf("the metadata of %s is %s", metric, body)
+		}
+	}
+}
+
+func TestAQuestionThatNeedsTheInstanceOfARelayedStreamIsRefused(t *testing.T) {
+	t.Parallel()
+	a := startTwoNodes(t)
+	relayed := wire.Stream{Period: 10 * wire.Second, Interval: wire.Minute, Hold: wire.Minute, Summed: &wire.Summed{Complete: true}}
+	summed := relayed
+	summed.Summed = &wire.Summed{Labels: []string{"account"}}
+	for _, name := range []string{"m", "n"} {
+		a.declareAll(t, wire.Machine{Name: name, Site: "ayr", Start: minuteAt(8), Streams: map[string]wire.Stream{"cores": relayed, "jobs": summed}})
+		a.write(t, wire.Write{Runs: []wire.Run{
+			{Machine: name, Metric: "cores", Seq: 1, Time: *minuteAt(8), Values: []float64{8}},
+			{Machine: name, Metric: "jobs", Seq: 1, Time: *minuteAt(8), Values: []float64{3}},
+		}})
+	}
+	const refused = "refused: write machine in its place"
+	a.expectValues(t, "", map[string]string{
+		`sum by (instance) (cores)`: refused, `node_load1 / on (instance) cores`: refused, `sum(cores{instance!="m:9100"})`: refused,
+		`sum by (instance) (cores offset 5m)`: "", `sum(cores{instance=~".*"})`: "16", `sum without (instance) (cores)`: "16", `count by (__name__) ({__name__=~"jobs|cores"})`: "2 2",
+	})
+}

@@ -1,0 +1,171 @@
+package query
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A machine's site, name and labels overrule a series' own labels of the same name, which become exported_NAME. This file
+// finds the questions that evidently mean the series' own. See journal/added-labels.md.
+
+// SeriesChoice is the series that a question selects.
+type SeriesChoice struct {
+	Asker           string
+	Names, Matchers catalog.Matchers
+	Span            model.Span
+}
+
+// OverruledMatchers returns the indexes of the matchers whose values occur only in the series' own site or machine. Those are meant
+// for exported_site and exported_machine. A matcher that means another overruled label is refused, since some series may have
+// that label under its own name.
+func (e *Service) OverruledMatchers(ctx context.Context, c SeriesChoice) (indexes []int, _ error) {
+	snapshot := e.Inventory.Current().Counted()
+	if len(c.Matchers) == 0 {
+		return nil, nil
+	}
+	if targets, err := e.Targets(ctx, c.Asker, snapshot, c.Names, nil); len(targets) == 0 {
+		return nil, err
+	}
+	var plain catalog.Matchers
+	var suspects []int
+	for i, m := range c.Matchers {
+		foreign, err := e.asksForForeignValue(ctx, snapshot, c, m)
+		switch {
+		case err != nil:
+			return nil, err
+		case foreign:
+			suspects = append(suspects, i)
+		default:
+			plain = append(plain, m)
+		}
+	}
+	for _, i := range suspects {
+		own, name := c, c.Matchers[i].Name
+		own.Matchers = append(slices.Clip(plain), c.Matchers[i].Positive().OnExported())
+		occurs, err := e.hasExported(ctx, snapshot, own, name)
+		switch {
+		case err != nil:
+			return nil, err
+		case occurs && !catalog.IsAlwaysFixed(name):
+			return nil, wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid,
+				"no machine has the value %.60q for the label %.60q, which overrules the series' own that has it: match on %s%.60[2]s",
+				c.Matchers[i].Value, name, catalog.Exported)
+		case occurs:
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes, nil
+}
+
+// asksForForeignValue tells whether a matcher is on a label of machines, and names only values that no machine has. A site
+// counts only if it has the metric, since one exporter may report on other sites.
+func (e *Service) asksForForeignValue(ctx context.Context, snapshot *inventory.Snapshot, c SeriesChoice, m *catalog.Matcher) (bool, error) {
+	positive := catalog.Matchers{m.Positive()}
+	if m.Value == "" || positive[0].TakesAnyValue() || !snapshot.HasLabel(m.Name) || checkSitesNamed(ctx, positive) != nil {
+		return false, nil
+	}
+	narrowed, err := e.Narrow(ctx, c.Asker, snapshot, positive, nil)
+	if err != nil || m.Name != catalog.SiteLabel {
+		return err == nil && !snapshot.HasMachine(narrowed), err
+	}
+	targets, err := e.Targets(ctx, c.Asker, snapshot, c.Names, positive)
+	hasStreams := func(metric string) bool { return len(snapshot.Select(metric, narrowed)) > 0 }
+	return err == nil && len(targets) == 0 && !slices.ContainsFunc(snapshot.StreamMetrics(c.Names), hasStreams), err
+}
+
+// hasExported tells whether a chosen target, or a series that it has stored, has its own value for a label.
+func (e *Service) hasExported(ctx context.Context, snapshot *inventory.Snapshot, c SeriesChoice, label string) (bool, error) {
+	targets, err := e.targetsInService(ctx, snapshot, &c)
+	if slices.ContainsFunc(targets, func(s catalog.Source) bool { return s.FixedLabel(catalog.Exported+label) != "" }) {
+		return true, nil
+	}
+	if len(targets) == 0 {
+		return false, err
+	}
+	some, _, err := e.findExported(ctx, c, label)
+	return some, err
+}
+
+// Of more targets than allProbed, only fewProbed are asked for their labels. The series of one metric mostly have the same.
+const allProbed, fewProbed = 64, 4
+
+// CheckGrouping refuses to group by site or machine if every series has its own value for that label, since either could be meant.
+// It lets a site overrule that of a whole target, because a relay or a copy was told so.
+func (e *Service) CheckGrouping(ctx context.Context, c SeriesChoice, label string) error {
+	targets, err := e.targetsInService(ctx, e.Inventory.Current().Counted(), &c)
+	if len(targets) == 0 {
+		return err
+	}
+	if n := len(targets); n > allProbed {
+		var machines []string
+		for i := range fewProbed {
+			targets[i] = targets[i*n/fewProbed]
+			machines = append(machines, targets[i].Machine.Name)
+		}
+		few, err := catalog.MatchAny(catalog.MachineLabel, machines)
+		if err != nil {
+			return err
+		}
+		targets, c.Matchers = targets[:fewProbed], append(slices.Clip(c.Matchers), few)
+	}
+	if label == catalog.SiteLabel && slices.ContainsFunc(targets, func(s catalog.Source) bool { return s.FixedLabel(catalog.Exported+label) != "" }) {
+		return nil
+	}
+	if _, all, err := e.findExported(ctx, c, label); !all {
+		return err
+	}
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid,
+		`the series of %.100s have a label %s of their own, which is answered as %s%[2]s: write that in its place, `+
+			`or add the matcher %[3]s%[2]s=~".*" to go by Lacuna's %[2]s`, c.Names, label, catalog.Exported)
+}
+
+// targetsInService returns the chosen targets that live in the span. It widens the span by their holds, and cuts it to what is kept.
+func (e *Service) targetsInService(ctx context.Context, snapshot *inventory.Snapshot, c *SeriesChoice) (found []catalog.Source, _ error) {
+	selection, err := e.Targets(ctx, c.Asker, snapshot, c.Names, c.Matchers)
+	var lag int64
+	for _, selected := range selection {
+		for _, s := range selected.Sources {
+			if s.Start < c.Span.To && s.HeldTo() > c.Span.From {
+				found, lag = append(found, s), max(lag, Lag(&s))
+			}
+		}
+	}
+	c.Span = model.Span{From: max(c.Span.From-lag, snapshot.Horizon, 0), To: min(c.Span.To, wire.MaxTime)}
+	if c.Span.Empty() {
+		return nil, err
+	}
+	return found, err
+}
+
+// findExported tells whether some, and whether all, of the chosen series that are stored have their own value for a label.
+func (e *Service) findExported(ctx context.Context, c SeriesChoice, label string) (some, all bool, _ error) {
+	q := &points.Question{
+		Grid:    model.Grid{Span: c.Span, Step: c.Span.Length(), Width: c.Span.Length(), Buckets: 1},
+		Metrics: c.Names, Matchers: c.Matchers, Function: points.Labels, By: points.Only(catalog.Exported + label),
+		MaxRows: 2, Cuts: true, // the row of the series without the label comes first
+	}
+	// No figure rests on this question, so its corrections are not the answer's.
+	err := e.Points(context.WithValue(ctx, basisKey{}, nil), c.Asker, q, func(rows []points.Row) error {
+		labelled := 0
+		for _, row := range rows {
+			if set, _ := row.Labels(new(labels.ScratchBuilder)); !set.IsEmpty() {
+				labelled++
+			}
+		}
+		some, all = labelled > 0, labelled > 0 && labelled == len(rows)
+		return nil
+	})
+	if wire.HasCode(err, wire.CodeNoMatch) {
+		return false, false, nil
+	}
+	return some, all, err
+}
