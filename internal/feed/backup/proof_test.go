@@ -77,6 +77,7 @@ func (f *fragile) goBack(trustDisk bool) {
 		f.cluster.Wipe(i)
 		f.cluster.Config(i).TrustDisk = trustDisk
 		check(f, os.CopyFS(dir, os.DirFS(f.disks[i])))
+		check(f, os.RemoveAll(dir+"/inventory/progress")) // like snapshots of one instant, the copies do not show their age
 	})
 	f.Client = f.cluster.Client() // one without a receipt
 }

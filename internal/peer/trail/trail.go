@@ -73,7 +73,8 @@ func (k *Track) Close() {
 	k.trail.mu.Lock()
 	defer k.trail.mu.Unlock()
 	tracks := slices.DeleteFunc(k.life.tracks, func(other *Track) bool { return other == k })
-	if k.closed = true; k.had != 0 {
+	k.closed = true
+	if k.had != 0 {
 		tracks = append(tracks, k)
 	}
 	closed := 0
