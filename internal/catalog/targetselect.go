@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Targets returns the slice's targets, sorted by machine and term. A machine may have several.
@@ -27,16 +28,19 @@ func (s *Slice) Targets() []Source {
 // and its own.
 func (s Source) Fixed() []Label {
 	fixed := append(make([]Label, 0, 2+len(s.Machine.Labels)+len(s.Target.Labels)), s.Machine.Labels...)
+	fixed = slices.DeleteFunc(fixed, func(l Label) bool { return s.Target.keepsOwn(l.Name) })
 	fixed = withLabel(withLabel(fixed, Label{MachineLabel, s.Machine.Name}), Label{SiteLabel, s.Machine.Site})
 	for _, l := range s.Target.Labels {
-		fixed = withLabel(fixed, l)
+		if l.Name != wire.OwnLabels {
+			fixed = withLabel(fixed, l)
+		}
 	}
 	return fixed
 }
 
 // FixedLabel returns the value of one of [Source.Fixed], or "" if the label is open.
 func (s Source) FixedLabel(name string) string {
-	if strings.HasPrefix(name, Exported) {
+	if strings.HasPrefix(name, Exported) || name == wire.OwnLabels || s.Target.keepsOwn(name) {
 		return fixedIn(s.Fixed(), name)
 	}
 	return cmp.Or(s.Machine.Label(name), fixedIn(s.Target.Labels, name))

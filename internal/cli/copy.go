@@ -3,15 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -77,19 +73,10 @@ func (c *copyCmd) Run(ctx context.Context, console *Console) error {
 
 func (c *copyCmd) open(ctx context.Context) (*origin.Server, error) {
 	cfg := origin.Config{URL: c.Source, User: c.SourceUser}
-	if c.SourceSecretFile != "" {
-		secret, err := os.ReadFile(c.SourceSecretFile)
-		if err != nil {
-			return nil, fmt.Errorf("--source-secret-file: %w", err)
-		}
-		cfg.Secret = strings.TrimSpace(strings.TrimPrefix(string(secret), "\ufeff"))
-	}
-	if c.SourceCA != "" {
-		pem, err := os.ReadFile(c.SourceCA)
-		cfg.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !cfg.TLS.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("--source-ca: %w", cmp.Or(err, errors.New("the file holds no PEM certificate")))
-		}
+	var err error
+	cfg.Secret, cfg.TLS, err = readCredentials("source", c.SourceSecretFile, c.SourceCA)
+	if err != nil {
+		return nil, err
 	}
 	return origin.Open(ctx, cfg)
 }

@@ -27,23 +27,26 @@ import (
 type relayCmd struct {
 	Spooling
 	Naming
-	Metric        []string        `sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X][,ends_after=DURATION]" help:"What to pass on of remote write (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, its limits, and after how long a silent series has left its sum. May be repeated."`
-	Interval      client.Duration `required:"" placeholder:"DURATION" help:"The scrape interval, the sender's and the relay's own. A longer silence is unknown."`
-	MachineLabel  string          `default:"instance" help:"The label that names the machine. A port is left off."`
-	ReplicaLabel  []string        `placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets, or none (default: replica,*_replica,__replica__,replica_id, where the target's up has them too)."`
-	DistinctLabel []string        `placeholder:"NAME" help:"Labels by which two senders' targets of one job and instance measure different things, so that both count."`
-	OneSite       bool            `help:"Say that all targets belong to --site, though their own label site has several values."`
-	WholeAfter    client.Duration `placeholder:"DURATION" help:"Say that the sender loses no part of a scrape, and delivers all within this time. Sums need this if the sender filters series, or does not count them."`
-	WholeBefore   time.Time       `placeholder:"TIME" help:"Say that no part of the scrapes before this time was lost with another spool, or around an upgrade. An example is 2026-03-01T12:00:00Z."`
-	PassLabel     []string        `placeholder:"NAME" help:"Labels of the series that become those of their machines, such as gpu,rack."`
-	Listen        string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`
-	SecretFile    string          `placeholder:"FILE" help:"File with the bearer token that senders must present."`
-	AllowUser     []string        `placeholder:"USER" help:"Without a secret, the users who may send besides this one and root, such as prometheus; or all."`
-	TLSCert       string          `name:"tls-cert" and:"tls" placeholder:"FILE" help:"The relay's certificate, in PEM."`
-	TLSKey        string          `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
-	ConfigFile    string          `name:"config" placeholder:"FILE" help:"A YAML file with further flags, such as interval: 30s. It is read again when it changes."`
-	DryRun        bool            `help:"Store nothing, and list what would be stored or refused, and why."`
-	DryRunListen  string          `placeholder:"ADDRESS" help:"Where a dry run takes remote write, which it drops (default: 127.0.0.1:7691, unless there is a --scrape)."`
+	Metric           []string        `sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X][,ends_after=DURATION]" help:"What to pass on of remote write (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, its limits, and after how long a silent series has left its sum. May be repeated."`
+	Interval         client.Duration `required:"" placeholder:"DURATION" help:"The scrape interval, the sender's and the relay's own. A longer silence is unknown."`
+	MachineLabel     string          `default:"instance" help:"The label that names the machine. A port is left off."`
+	ReplicaLabel     []string        `placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets, or none (default: replica,*_replica,__replica__,replica_id, where the target's up has them too)."`
+	Sender           []string        `sep:"none" placeholder:"URL" help:"The address of a Prometheus or vmagent that sends here, such as http://127.0.0.1:9090. The relay reads its targets, labels, filters and rules. Give one for each sender."`
+	SenderSecretFile string          `placeholder:"FILE" help:"File with a bearer token for those addresses, or with the password of a user that they name."`
+	SenderCA         string          `name:"sender-ca" placeholder:"FILE" help:"Their CA certificate, in PEM."`
+	DistinctLabel    []string        `placeholder:"NAME" help:"Labels by which two senders' targets of one job and instance measure different things, so that both count."`
+	OneSite          bool            `help:"Say that all targets belong to --site, though their own label site has several values."`
+	WholeAfter       client.Duration `placeholder:"DURATION" help:"Say that the sender loses no part of a scrape, and delivers all within this time. Sums need this if the sender filters series, or does not count them."`
+	WholeBefore      time.Time       `placeholder:"TIME" help:"Say that no part of the scrapes before this time was lost with another spool, or around an upgrade. An example is 2026-03-01T12:00:00Z."`
+	PassLabel        []string        `placeholder:"NAME" help:"Labels of the series that become those of their machines, such as gpu,rack."`
+	Listen           string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`
+	SecretFile       string          `placeholder:"FILE" help:"File with the bearer token that senders must present."`
+	AllowUser        []string        `placeholder:"USER" help:"Without a secret, the users who may send besides this one and root, such as prometheus; or all."`
+	TLSCert          string          `name:"tls-cert" and:"tls" placeholder:"FILE" help:"The relay's certificate, in PEM."`
+	TLSKey           string          `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
+	ConfigFile       string          `name:"config" placeholder:"FILE" help:"A YAML file with further flags, such as interval: 30s. It is read again when it changes."`
+	DryRun           bool            `help:"Store nothing, and list what would be stored or refused, and why."`
+	DryRunListen     string          `placeholder:"ADDRESS" help:"Where a dry run takes remote write, which it drops (default: 127.0.0.1:7691, unless there is a --scrape)."`
 
 	cfg    relay.Config
 	limits map[string]spool.Limits
@@ -68,6 +71,9 @@ func (c *relayCmd) Run(ctx context.Context, console *Console, reread rereadFlags
 // configure checks the flags, and makes the relay's settings of them.
 func (c *relayCmd) configure(log *slog.Logger) error {
 	if err := c.configureNames(log); err != nil {
+		return err
+	}
+	if err := c.configureSenders(); err != nil {
 		return err
 	}
 	if c.SecretFile != "" {
@@ -126,6 +132,18 @@ func (c *relayCmd) configureNames(log *slog.Logger) error {
 
 // serve runs a relay that has been configured, until ctx ends.
 func (c *relayCmd) serve(ctx context.Context, console *Console) error {
+	c.cfg.ReadSenders(ctx)
+	for {
+		if err := c.serveOnce(ctx, console); !errors.Is(err, errOutdated) {
+			return err
+		}
+		c.cfg.Log.Info("starting anew, since the senders show which labels mark a pair")
+	}
+}
+
+var errOutdated = errors.New("the senders' labels have changed")
+
+func (c *relayCmd) serveOnce(ctx context.Context, console *Console) error {
 	listener, scheme, err := c.listen(console)
 	if err != nil {
 		return err
@@ -135,7 +153,11 @@ func (c *relayCmd) serve(ctx context.Context, console *Console) error {
 		cfg := c.cfg
 		cfg.Spool = readings
 		handler := relay.New(cfg)
-		return c.answer(ctx, listener, scheme, handler, handler.Run)
+		err := c.answer(ctx, listener, scheme, handler, handler.Run)
+		if err == nil && ctx.Err() == nil {
+			return errOutdated
+		}
+		return err
 	})
 }
 

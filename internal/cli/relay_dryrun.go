@@ -22,6 +22,7 @@ func (c *relayCmd) dryRun(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
+	c.cfg.ReadSenders(ctx)
 	cfg := c.cfg
 	cfg.Spool, err = spool.Open(spool.Config{Dir: dir, Limit: 1 << 30, Site: c.Site, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {

@@ -145,7 +145,7 @@ func (j *job) add(ctx context.Context, o *outlet, to *home, rules []client.Rule,
 		whole.To = min(span.To, term.To)
 	}
 	for some := range slices.Chunk(rules, scrape.MaxRules) {
-		stream.Target = &client.Target{Labels: o.life.Labels, Profile: some}
+		stream.Target = &client.Target{Labels: o.stream.Target.Labels, Profile: some}
 		m.cover(m.unusedName(to.name+wire.AddedInfix, span.To), stream, whole, whole.To != model.Forever)
 	}
 	return nil

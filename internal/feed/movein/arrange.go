@@ -161,9 +161,9 @@ func (j *job) outletsOf(l *life, reach int64) (outlets []*outlet) {
 // targetFor returns the target with some labels, or that of one of its reports.
 func (j *job) targetFor(labels map[string]string, report string) *client.Target {
 	if report != "" {
-		return &client.Target{Labels: labels, Profile: j.Relay.Series.ReportProfile(report, labels)}
+		return &client.Target{Labels: j.withOwnLabels(labels, report), Profile: j.Relay.Series.ReportProfile(report, labels)}
 	}
-	return &client.Target{Labels: labels, Profile: j.Relay.Series.Profile(labels)}
+	return &client.Target{Labels: j.withOwnLabels(labels, report), Profile: j.Relay.Series.Profile(labels)}
 }
 
 // dueTo returns up to when the old archive should have a source, by its last sample in the range, and by whether it has later ones.

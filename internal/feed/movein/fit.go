@@ -8,6 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A listed target was declared by what was known and selected then. So each scrape is cut to the target that it goes into: it keeps
@@ -37,15 +38,16 @@ func (j *job) eventsFor(o *outlet, views []*view, t *client.Target) (events []ev
 
 // under returns the name that a series of a view has under a target, and whether it fits that.
 func (j *job) under(t *client.Target, v *view, m *member, stored scrape.Series) (_ scrape.Series, fits bool) {
-	for name, value := range t.Labels {
+	fixed := wire.WithOwnLabels(t.Labels)
+	for name, value := range fixed {
 		if j.overrides(m.Series, name, value) {
 			return stored, false
 		}
 	}
-	if len(t.Labels) == len(v.Labels) {
+	if len(fixed) == len(v.Labels) {
 		return stored, true
 	}
-	return withoutLabels(stored, t.Labels), true
+	return withoutLabels(stored, fixed), true
 }
 
 func withoutLabels(series scrape.Series, fixed map[string]string) scrape.Series {

@@ -222,7 +222,7 @@ func (m *machine) nameTarget(o *outlet, span model.Span) string {
 	name := selection.TargetName(job, func(name string) bool {
 		return slices.ContainsFunc(homes, func(h *home) bool {
 			target, report := split(h.name)
-			return h.Target != nil && target == name && !h.Target.Aside && (report == o.report || !maps.Equal(h.Target.Labels, o.life.Labels))
+			return h.Target != nil && target == name && !h.Target.Aside && (report == o.report || !maps.Equal(wire.WithOwnLabels(h.Target.Labels), o.life.Labels))
 		})
 	})
 	if o.report == "" {

@@ -25,7 +25,7 @@ func TestRandomChangesOfLabelsLeaveEachSeriesOne(t *testing.T) {
 		all[fmt.Sprint("labels", seed)] = func(s *story) {
 			random := rand.New(rand.NewPCG(uint64(seed), 3))
 			stints := s.relabelAtRandom(random)
-			s.Relay.PassLabels = []string{"row"}
+			s.Relay.PassLabels, s.Relay.DistinctLabels = []string{"row"}, []string{"pool"}
 			for _, s.To = range []int64{at(3 + random.IntN(18)), model.MaxTime}[random.IntN(2):] {
 				s.copyOf("jobs", "up")
 			}

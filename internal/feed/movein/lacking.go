@@ -237,7 +237,7 @@ var fixableLabel = regexp.MustCompile(`^[a-zA-Z]\w{0,63}$`)
 
 // planShortfall plans the tail of a source's, and returns the error that tells of it.
 func (j *job) planShortfall(o *outlet, h *home) error {
-	f, tail := h.shortfall, client.Target{Labels: maps.Collect(maps.All(o.life.Labels))}
+	f, tail := h.shortfall, client.Target{Labels: maps.Collect(maps.All(o.stream.Target.Labels))}
 	for _, name := range slices.Sorted(maps.Keys(f.labels)) {
 		isFree := tail.Labels[name] == "" && name != "site" && name != "machine" && !j.isOpen(o.life.of.job, o.life.of.instance, name)
 		if isFree && len(tail.Labels) < mostLabels && fixableLabel.MatchString(name) && wire.CheckText("its value", f.labels[name], maxLabelBytes) == nil {

@@ -71,7 +71,7 @@ func (j *job) termsOf(o *outlet, stands func(*home) bool) []client.Machine {
 		terms[i].Streams = map[string]client.Stream{}
 		for _, h := range homes {
 			if s := h.Stream; h.term == max(terms[i].Term, 1) && stands(h) {
-				if s.Target = (&client.Target{Labels: o.life.Labels, Profile: h.Target.Profile}); h.closes != 0 {
+				if s.Target = (&client.Target{Labels: o.stream.Target.Labels, Profile: h.Target.Profile}); h.closes != 0 {
 					s.End = new(h.takes().To)
 				}
 				terms[i].Streams[h.name] = s
@@ -121,7 +121,7 @@ func (j *job) uncovered(ctx context.Context, m *machine) (lacks []lack, _ error)
 func (j *job) tailFor(ctx context.Context, o *outlet, l listings.Lack) (lack, error) {
 	tail := lack{l.Span, o.name, o.stream, client.Target{Profile: []client.Rule{{Metric: o.name}}}}
 	if o.life != nil {
-		tail.target = client.Target{Labels: o.life.Labels, Profile: l.Rules}
+		tail.target = client.Target{Labels: o.stream.Target.Labels, Profile: l.Rules}
 	}
 	ends := []int64{termSpan(o.machine.terms[0]).To}
 	for _, h := range j.rivals(o, o.machine.terms) {
@@ -159,7 +159,7 @@ func (j *job) unfit(ctx context.Context, o *outlet) (lacks []lack, _ error) {
 	if o.life == nil {
 		return nil, nil
 	}
-	labels := maps.Clone(o.life.Labels)
+	labels := maps.Clone(o.stream.Target.Labels)
 	maps.DeleteFunc(labels, func(name, _ string) bool { return j.overridden[jobLabel{o.life.of.job, "", name}] })
 	for _, h := range slices.DeleteFunc(j.targetsOf(o), func(h *home) bool { return !j.mayMisfit(o, h) }) {
 		own := h.takes().Intersect(o.span).Intersect(model.Span{To: j.To})

@@ -128,9 +128,9 @@ type job struct {
 	streams   map[streamKey]*stream
 
 	// began is a time before which the old archive has nothing, and ups has its targets under all their labels.
-	began                  int64
-	ups                    map[address]*exporter
-	overridden, tellsApart map[jobLabel]bool
+	began                             int64
+	ups                               map[address]*exporter
+	overridden, tellsApart, ownLabels map[jobLabel]bool
 	// sites has the values of the label site on the selected targets and streams.
 	sites map[string]bool
 	// metrics has the selected ones of some jobs.
@@ -150,7 +150,8 @@ func Copy(ctx context.Context, old Origin, archive *client.Client, o Options) (*
 	j := &job{
 		Options: o, old: old, archive: archive, namer: relay.NewNamer(o.Relay), interval: int64(o.Relay.Interval), horizon: cluster.Horizon,
 		horizons: cluster.Horizons, now: time.Now().UnixMilli(),
-		lived: map[string]model.Span{}, overridden: map[jobLabel]bool{}, tellsApart: map[jobLabel]bool{}, metrics: map[string][]string{},
+		lived: map[string]model.Span{}, overridden: map[jobLabel]bool{}, tellsApart: map[jobLabel]bool{},
+		ownLabels: map[jobLabel]bool{}, metrics: map[string][]string{},
 	}
 	j.period = int64(relay.StreamFor(j.interval).Period)
 	j.windowSamples = cmp.Or(j.windowSamples, usualWindow)

@@ -12,6 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/relay"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Relabelling may take a label of an up off its series, and an exporter's own value may take its place. As in a relay, such a
@@ -35,7 +36,9 @@ func (j *job) targetOf(report *origin.Series) *relay.Target {
 // shared returns a target's labels without the open ones.
 func (j *job) shared(all map[string]string) map[string]string {
 	kept := maps.Clone(all)
-	maps.DeleteFunc(kept, func(name, _ string) bool { return j.isOpen(all["job"], all["instance"], name) })
+	maps.DeleteFunc(kept, func(name, _ string) bool {
+		return name == wire.OwnLabels || j.isOpen(all["job"], all["instance"], name)
+	})
 	return kept
 }
 

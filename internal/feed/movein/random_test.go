@@ -305,6 +305,7 @@ func (p *past) copyInParts(s *story, twins [2]Origin) {
 	if p.isVaried {
 		selectors = append(selectors, fmt.Sprintf(`{__name__=~"slo.*",job=%q},min=0`, p.site), fmt.Sprintf(`rare{job=%q,cluster="own"},min=0`, p.site))
 	}
+	s.Relay.DistinctLabels = []string{"pool"}
 	twin, latest, selected := p.IntN(2), int64(0), 1
 	run := func(span model.Span) {
 		s.From, s.To, s.Relay.Series = span.From, span.To, must(selection.ParseAll(selectors[:selected]))

@@ -103,7 +103,13 @@ func (j *job) survey(ctx context.Context, until int64) error {
 	err := j.surveyDays(ctx, days)
 	if err == nil && len(days) > 0 {
 		j.began = days[0].From
+		err = j.checkSiblings()
+	}
+	if err == nil && len(days) > 0 {
 		err = j.findOverridden(ctx)
+	}
+	if err == nil && len(days) > 0 {
+		err = j.findOwnLabels(ctx)
 	}
 	if err == nil && len(j.overridden) > 0 { // the targets have other labels now
 		err = j.surveyDays(ctx, days)

@@ -189,7 +189,9 @@ func (a *assembly) storeReports() {
 		if r.stored {
 			continue
 		}
-		placed, of := a.place(a.of, r.view, a.time), a.reportOf(r.view, r.metric)
+		placed := a.place(a.of, r.view, a.time)
+		a.keepOwnLabels(r.view, nil)
+		of := a.reportOf(r.view, r.metric)
 		a.lackedOutlet = a.lackedOutlet || !placed
 		if of.target == nil || !placed && !a.expired {
 			a.waits = a.waits || of.target != nil
@@ -264,6 +266,7 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 		return done
 	}
 	placed, lack := a.place(a.of, v, a.time), a.lackOf(v, samples)
+	a.keepOwnLabels(v, samples)
 	switch {
 	case lack == nil && placed && a.followsLooseSeries(v):
 		a.isEarly = true

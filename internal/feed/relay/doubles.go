@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync/atomic"
 
@@ -36,8 +37,15 @@ func WithConnection(ctx context.Context) context.Context {
 	return context.WithValue(ctx, connectionKey{}, lastConnection.Add(1))
 }
 
-// connectionOf returns a number that two requests share only if they have one sender. A proxy's connections serve several.
+// forwarders matches the programs that take samples from other senders and pass them on.
+var forwarders = regexp.MustCompile(`(?i)vmagent|alloy|grafana|telegraf|otel|opentelemetry|vector|fluent|cortex|thanos`)
+
+// connectionOf returns a number that two requests share only if they have one sender, or zero if even one request may have
+// several. A proxy's connections serve several.
 func connectionOf(req *http.Request) int64 {
+	if forwarders.MatchString(req.UserAgent()) {
+		return 0
+	}
 	if cmp.Or(req.Header.Get("Forwarded"), req.Header.Get("X-Forwarded-For"), req.Header.Get("X-Real-Ip"), req.Header.Get("Via")) != "" {
 		return lastConnection.Add(1)
 	}

@@ -73,6 +73,13 @@ var storiesOfDoubles = map[string]func(selector){
 		}
 		s.expect("target/node-2", "-", "-")
 	},
+	"nor behind a program that forwards both in one request": func(s selector) {
+		request := post(slices.Concat(s.scrape(s.at(0), `monitor="a"`, "jobs 8"), s.scrape(s.at(0), `monitor="b"`, "jobs 8"))...)
+		request.Header.Set("User-Agent", "vmagent")
+		expectReply(s.t, s.handler, request, http.StatusNoContent, "")
+		s.expect("target/node", "jobs{} 8")
+		s.expect("target/node-2", "-")
+	},
 	"the second sender counts while the first is away, and the first one's backlog then does not": func(s selector) {
 		s.sendPair(0, 2, 7000)
 		for slot := 2; slot < 7; slot++ {

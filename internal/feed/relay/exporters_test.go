@@ -47,11 +47,11 @@ type world struct {
 	passesUp, passesCount, sharesInstance bool
 	// lagging shards hold samples back for minutes. slowIdlers are scraped in every fourth interval.
 	lagging, slowIdlers, rough bool
-	senders                    []*sender
+	senders                    []*simulatedSender
 }
 
 // sender is a Prometheus, or one of twins.
-type sender struct {
+type simulatedSender struct {
 	labels []prompb.Label
 	// It scrapes at an offset, takes up each change of labels some scrapes late, and stops for good at a scrape.
 	offset     int64
@@ -78,9 +78,9 @@ func newWorld(s *site, random *rand.Rand) *world {
 		all = w.next(all, n)
 		w.scrapes = append(w.scrapes, all)
 	}
-	w.senders = []*sender{{stops: worldLength}}
+	w.senders = []*simulatedSender{{stops: worldLength}}
 	if random.IntN(2) == 0 {
-		w.senders = append(w.senders, &sender{offset: 10_000 * random.Int64N(2), lag: random.IntN(3), stops: worldLength})
+		w.senders = append(w.senders, &simulatedSender{offset: 10_000 * random.Int64N(2), lag: random.IntN(3), stops: worldLength})
 		w.senders[0].labels, w.senders[1].labels = []prompb.Label{replicaOf("x")}[:random.IntN(2)], []prompb.Label{replicaOf("y")}
 		w.senders[0].stops = 20 + random.IntN(60)
 	}
@@ -139,7 +139,7 @@ func (w *world) truth(n int) (sum float64, scraped bool) {
 func (w *world) timeOf(n int) int64 { return w.origin + int64(n)*interval + 4000 }
 
 // scrape has a sender scrape one exporter.
-func (w *world) scrape(x *sender, n, i int) {
+func (w *world) scrape(x *simulatedSender, n, i int) {
 	e, labelled := w.scrapes[n][i], w.scrapes[max(n-x.lag, 0)][i]
 	job, port, at := "node", 9100+i*int(one(!w.sharesInstance)), w.timeOf(n)+x.offset
 	if i >= w.givers {
@@ -182,7 +182,7 @@ func (w *world) scrape(x *sender, n, i int) {
 }
 
 // loses tells whether a sender loses a sample. Without a count, that can show only between two others of its series.
-func (w *world) loses(x *sender, n, i int, labels labelSet) bool {
+func (w *world) loses(x *simulatedSender, n, i int, labels labelSet) bool {
 	if !w.rough || n == 0 || n >= worldLength-calmScrapes || x.lost[n-1] || w.random.IntN(40) > 0 {
 		return false
 	}
@@ -191,7 +191,7 @@ func (w *world) loses(x *sender, n, i int, labels labelSet) bool {
 	return w.passesCount || goesOn && x.sent[i][labels.String()] != nil && n+1 < x.stops
 }
 
-func (x *sender) queue(labels labelSet, at int64, v float64) {
+func (x *simulatedSender) queue(labels labelSet, at int64, v float64) {
 	if labels.get(nameLabel) == "unwanted" { // the exporter's label wins, or the sender's gets another name
 		labels = slices.Clone(labels)
 		labels[len(labels)-1].Name = "db_replica"

@@ -90,11 +90,12 @@ func TestNoteFormats(t *testing.T) {
 		"instance": {kind: instanceNote, gathered: gatheredNote{time: 1, views: []view{
 			{own: []scrape.Label{{Name: "rack", Value: "7"}}, implied: true, first: 2, last: 3, closed: []int64{4, 3}, gathers: true},
 		}}},
-		"exporter":  {kind: exporterNote, gathered: gatheredNote{time: 1, standing: standing{isWanted: true}, views: []view{{feeds: "target/node"}}}},
-		"senders":   {kind: sendersNote, senders: sendersOf{instanceKey{"::1", "node", "n1:9100", "n1"}, map[string]string{"a": "a", "b": "a"}}},
-		"census":    {kind: censusNote, shortAt: 1, series: series{address: "::1", labels: labelSet{a, b}}},
-		"known":     {kind: knownNote, gathered: gatheredNote{time: 1, known: []knownSeries{{"list", []history{{{5, 6, present}, {7, 7, ended}}}}}}},
-		"selectors": {kind: selectorsNote, gathered: gatheredNote{number: -1, time: 2}},
+		"exporter":    {kind: exporterNote, gathered: gatheredNote{time: 1, standing: standing{isWanted: true}, views: []view{{feeds: "target/node"}}}},
+		"senders":     {kind: sendersNote, senders: sendersOf{instanceKey{"::1", "node", "n1:9100", "n1"}, map[string]string{"a": "a", "b": "a"}}},
+		"pair-labels": {kind: pairLabelsNote, pairLabels: pairLabels{true, []string{"replica"}}},
+		"census":      {kind: censusNote, shortAt: 1, series: series{address: "::1", labels: labelSet{a, b}}},
+		"known":       {kind: knownNote, gathered: gatheredNote{time: 1, known: []knownSeries{{"list", []history{{{5, 6, present}, {7, 7, ended}}}}}}},
+		"selectors":   {kind: selectorsNote, gathered: gatheredNote{number: -1, time: 2}},
 	} {
 		stored := goldentest.Compare(t, sample+"-note", "1", want.encode())
 		var got note

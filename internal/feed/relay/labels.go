@@ -157,10 +157,11 @@ func (r *Relay) resumeLabels(machine string, source *spool.Source) {
 	r.labels.Store(machine, m)
 }
 
-// resumeLabelsNote takes up a note, unless other labels were passed on then.
+// resumeLabelsNote takes up a note, or what still holds of it if other labels were passed on then.
 func (r *Relay) resumeLabelsNote(n *note) {
 	m := n.labels
-	if m.passed = nil; len(n.labels.passed) == len(r.PassLabels) {
+	m.passed = nil
+	if len(n.labels.passed) == len(r.PassLabels) {
 		for _, name := range r.PassLabels {
 			if l := n.labels.label(name); l != nil {
 				m.passed = append(m.passed, *l)
@@ -169,8 +170,17 @@ func (r *Relay) resumeLabelsNote(n *note) {
 	}
 	if len(m.passed) == len(n.labels.passed) {
 		r.labels.Store(n.name.machine, &m)
-	} else {
-		r.spentNotes = append(r.spentNotes, noteID(n.kind, n.name, 0))
+		return
+	}
+	r.spentNotes = append(r.spentNotes, noteID(n.kind, n.name, 0))
+	// The labels that are still passed on keep the witnesses of their present values.
+	now, since := r.labelsOf(n.name.machine), m.given.latest().since
+	for i := range now.passed {
+		l := &now.passed[i]
+		if old := n.labels.label(l.name); old != nil && len(l.shown) > 0 && m.given.latest().labels[l.name] == l.shown[0].value {
+			l.shown = slices.DeleteFunc(old.shown, func(s showing) bool { return s.last < since })
+			now.forgotten = max(m.forgotten, since)
+		}
 	}
 }
 

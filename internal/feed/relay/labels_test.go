@@ -301,20 +301,52 @@ func TestABacklogCountsUnderLabelsThatItsTargetHasNoMore(t *testing.T) {
 	}
 }
 
-// A relay that passes on other labels than before knows as little of their series as one with an earlier release's spool.
-func TestOpenAPassedLabelChangesLateAfterAnUpgrade(t *testing.T) {
+func TestAPassedLabelChangesAtOnceAfterAnUpgradeOrAChangeOfTheFlag(t *testing.T) {
 	t.Parallel()
-	passed := []string{"gpu"}
-	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = passed }}
+	cluster := nodetest.Start(t, 3)
+	for _, how := range []string{"upgrade", "flag"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			passed := []string{"gpu"}
+			s := &site{t: t, cluster: cluster, dir: t.TempDir(), spool: spool.Config{Site: how}, flags: func(cfg *Config) { cfg.PassLabels = passed }}
+			s.origin = model.Floor(time.Now().UnixMilli(), interval) - 5*interval
+			s.start()
+			s.send(s.series(0, "11", label("gpu", "a")))
+			if how == "flag" {
+				passed = []string{"gpu", "rack"}
+				s.restart("")
+			} else {
+				s.forgetWitnesses()
+			}
+			s.send(s.series(2, "22", label("gpu", "b")))
+			waittest.Eventually(t, "the new value to have the stream", func() bool {
+				_, err := cluster.Client().Query(t.Context(), client.Query{
+					Metric: "load", Match: fmt.Sprintf(`{site=%q,gpu="b"}`, how), From: s.origin, To: s.origin + 4*interval,
+				})
+				return err == nil
+			})
+		})
+	}
+}
+
+// An earlier release did not note which series gave a machine its label. An up with another value may have had that all along.
+func TestOpenALabelOfAnUpChangesLateAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu"} }}
 	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 5*interval
 	s.start()
-	s.send(s.series(0, "11", label("gpu", "a")))
-	passed = []string{"gpu", "rack"}
-	s.restart("")
-	s.send(s.series(2, "11", label("gpu", "b")))
+	s.send(s.series(0, "11"), s.up(0, "11", label("gpu", "a")))
+	s.forgetWitnesses()
+	s.send(s.series(2, "11"), s.up(2, "11", label("gpu", "b")))
 	s.Drained()
 	_, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "load", Match: `{gpu="b"}`, From: s.origin, To: s.origin + 4*interval})
 	knowntest.Open(t, "no source", err)
+}
+
+// forgetWitnesses restarts the relay without the note on its machine's labels, as the fourth version had none.
+func (s *site) forgetWitnesses() {
+	s.must(s.Offer(func(tx *spool.Tx) { tx.SetNote(noteID(labelsNote, name{machine: s.t.Name()}, 0), nil) }))
+	s.restart("")
 }
 
 func TestOpenALevelIsUnknownFromASeamToTheNextSample(t *testing.T) {

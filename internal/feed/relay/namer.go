@@ -99,6 +99,14 @@ func (n Namer) Stripped(t *Target, series []prompb.Label) (scrape.Series, error)
 	return n.r.strip(t.of, t.view, labelSet(series).get(nameLabel), ownLabels(series))
 }
 
+// DoubtOfDoubles returns the mends for two targets of one job and instance, or nothing if their labels tell them apart.
+func (n Namer) DoubtOfDoubles(a, b *Target) string {
+	if n.r.areToldApart(a.Labels, b.Labels) {
+		return ""
+	}
+	return doubleAdvice(a.Labels, b.Labels)
+}
+
 // Machine returns the machine whose plain streams a series feeds.
 func (n Namer) Machine(series []prompb.Label) string { return n.r.machineIn(series) }
 

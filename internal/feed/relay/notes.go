@@ -168,6 +168,8 @@ func (r *Relay) loadNotes(hasSources bool) error {
 		case n.kind == labelsNote:
 			r.resumeLabelsNote(&n)
 			return nil
+		case n.kind == pairLabelsNote: // it has been read
+			return nil
 		case n.kind == sendersNote:
 			r.instance(n.senders.key, now).senderOf = n.senders.senderOf
 			return nil
@@ -280,8 +282,9 @@ const (
 	// censusNote has the count of a short scrape as its series.
 	censusNote
 	labelsNote
-	// See doubles.go for this one.
+	// See doubles.go and senders.go for these.
 	sendersNote
+	pairLabelsNote
 )
 
 // name names a source in the spool.
@@ -311,6 +314,7 @@ type note struct {
 	summing    []summing
 	labels     machineLabels
 	senders    sendersOf
+	pairLabels pairLabels
 }
 
 func (n *note) encode() []byte {
@@ -375,6 +379,9 @@ func (n *note) code(c *coder) {
 		codeList(c, (*[]prompb.Label)(&n.series.labels), func(l *prompb.Label) { c.texts(&l.Name, &l.Value) })
 	case labelsNote:
 		n.labels.code(c)
+	case pairLabelsNote:
+		c.flags(&n.pairLabels.isKnown)
+		codeList(c, &n.pairLabels.names, func(name *string) { c.texts(name) })
 	case sendersNote:
 		n.senders.code(c)
 	case overriddenNote:

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
@@ -8,7 +9,8 @@ import (
 )
 
 // A stream whose first samples are lost would seem to have begun later, or not at all. Only a scrape that is short of its
-// count tells. But a sender's filter makes scrapes short too, so that counts only in a job whose other scrapes are whole.
+// count tells. But a sender's filter makes scrapes short too, so that counts only in a job whose other scrapes are whole,
+// or if the sender shows that it has no filter.
 
 // shortScrape is one that has settled with fewer samples than its count says.
 type shortScrape struct {
@@ -52,6 +54,8 @@ func (r *request) precedesSum(k key, arrived int64) bool {
 // those others. It adds to the rules that are done with.
 func (r *request) noteShort(s shortScrape, done []*Rule) []*Rule {
 	hold := cadence.Hold(s.interval)
+	// Series that have come with other times than their scrapes were not lost.
+	isUnfiltered := r.isUnfiltered(s.instanceKey) && (!s.isBare || len(cmp.Or(r.instances[s.instanceKey], &instance{}).members) == 0)
 	for i := range r.Rules {
 		rule := &r.Rules[i]
 		k := key{r.machineOfUp(&s.up), rule}
@@ -59,10 +63,10 @@ func (r *request) noteShort(s shortScrape, done []*Rule) []*Rule {
 			continue
 		}
 		others := r.unfiltered[jobRule{s.address, s.job, rule}]
-		isLoss, exists := others.last >= s.time, r.tx.Interval(k.machine, rule.As) != 0
+		isLoss, exists := others.last >= s.time || isUnfiltered, r.tx.Interval(k.machine, rule.As) != 0
 		// If a filter has just been taken away, this exporter's next scrape must have had its turn.
 		lastFiltered := s.time + model.Floor(max(others.first+r.settling()-s.time, 0), s.interval)
-		isOverdue := others.last > lastFiltered+hold && r.clock.hasLeft(s.awaited, r.now, r.settling()) ||
+		isOverdue := (isUnfiltered || others.last > lastFiltered+hold) && r.clock.hasLeft(s.awaited, r.now, r.settling()) ||
 			others.first <= s.time+hold && r.now >= r.clock.after(s.address, s.time, s.arrived, longestPause.Milliseconds()+hold)
 		switch {
 		case !exists && s.isOvertaken: // the machine has no such series

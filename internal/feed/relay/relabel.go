@@ -171,9 +171,28 @@ func (m *relabelling) agree() {
 			m.revise(m.passed[i].name, t, until)
 		}
 	}
+	m.placeUnexplained()
 	for i := 1; i < len(m.given); i++ {
 		if seam := m.given[i].from; m.affected.From <= seam+m.hold() && seam-m.hold() <= m.affected.To {
 			m.placeAround(i)
+		}
+	}
+}
+
+// placeUnexplained has samples count under their own value, if the machine has another and nothing says which series showed
+// that, as in an earlier release's spool. It may have been theirs, and so have changed.
+func (m *relabelling) placeUnexplained() {
+	latest := m.given.latest().labels
+	for _, l := range m.passed {
+		held := latest[l.name]
+		if held == "" || slices.ContainsFunc(l.shown, func(s showing) bool { return s.value == held && s.witness != byRelay }) {
+			continue
+		}
+		last, _ := l.lastOf(held, model.Forever)
+		for _, s := range l.shown {
+			if s.value != held && s.value != "" && s.first > last {
+				m.placeOwn(s.witness, m.affected.Intersect(model.Span{From: s.first, To: s.last + 1}), latest)
+			}
 		}
 	}
 }

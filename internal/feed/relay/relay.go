@@ -38,6 +38,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/feed/sender"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -61,6 +62,8 @@ type Config struct {
 	ReplicaLabels []string
 	// DistinctLabels name the labels by which targets of one job and instance measure different things, whoever sends them.
 	DistinctLabels []string
+	// Senders are those whose addresses are known.
+	Senders []*sender.Reader
 	// OneSite says that all targets belong to the spool's site, whatever values their label site has.
 	OneSite bool
 	// WholeAfter, if set, says that senders deliver a scrape's samples within that time of each other, whatever its count says.
@@ -121,6 +124,8 @@ type Relay struct {
 	unreadable     error
 	waitingSamples prometheus.Gauge
 
+	// pairLabels never changes.
+	pairLabels pairLabels
 	// overridden has the labels in which series differ from their up. It is only replaced.
 	overridden atomic.Pointer[map[jobLabel]bool]
 	// leastRoom is the constant, unless a test has less.
@@ -148,6 +153,9 @@ type Relay struct {
 	selectors        gatheredNote
 	summing          []summing
 	selectorsChanged bool
+	// pairLabelsChanged says that pairLabels is stored with the next transaction.
+	pairLabelsChanged bool
+	listings          listings
 	// outlets are by machine.
 	outlets map[string][]*outlet
 	// stamp numbers the looks at gatherings.
@@ -175,8 +183,10 @@ func New(cfg Config) *Relay {
 	r.instances, r.outlets, r.scraped = map[instanceKey]*instance{}, map[string][]*outlet{}, map[[2]string]bool{}
 	if cfg.Spool != nil {
 		exporter.KeepNames(cfg.Exporters, cfg.Spool)
+		r.resumePairLabels()
 		r.resumeSpellings()
 	}
+	r.listings = listings{lists: make([]targetList, len(cfg.Senders)), heard: map[instanceKey]map[string]*hearing{}}
 	r.namesakes, r.soundTo, r.leastRoom = map[instanceKey][]*instance{}, map[string]int64{}, leastRoom
 	r.unfiltered, r.censuses = map[jobRule]run{}, map[instanceKey]*census{}
 	r.clock = clock{settling: r.settling(), callers: map[string]*caller{}}
@@ -254,10 +264,12 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 	}
 }
 
-// Run does what must be done even if no request comes, until ctx ends.
+// Run does what must be done even if no request comes, until ctx ends or the relay [Relay.IsOutdated].
 func (r *Relay) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	r.mu.Lock()
 	r.clock.looked = r.Now().UnixMilli()
 	r.mu.Unlock()
@@ -267,7 +279,10 @@ func (r *Relay) Run(ctx context.Context) {
 	for _, e := range r.Exporters {
 		background.Go(func() { r.keepScraping(ctx, e) })
 	}
-	for sleep.For(ctx, time.Second) == nil {
+	for _, s := range r.Senders {
+		background.Go(func() { r.keepReading(ctx, s) })
+	}
+	for sleep.For(ctx, time.Second) == nil && !r.IsOutdated() {
 		r.tick()
 	}
 }
@@ -383,6 +398,9 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 	if err != nil {
 		return http.StatusBadRequest, err
 	}
+	if r.IsOutdated() {
+		return http.StatusServiceUnavailable, errors.New("the relay is starting anew, since its senders' labels have changed: send it again")
+	}
 	sender, _, _ := net.SplitHostPort(req.RemoteAddr)
 	began := r.Now().UnixMilli()
 	body, came, status, err := unpack(w, req)
@@ -395,7 +413,9 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 		return status, err
 	}
 	in := &request{Relay: r, now: r.Now().UnixMilli(), interval: int64(interval), sender: sender, program: req.UserAgent(), packet: came}
-	in.connection = connectionOf(req)
+	if len(r.Senders) == 0 { // or their lists say which targets have one sender
+		in.connection = connectionOf(req)
+	}
 	if err := in.read(body, decoders[came.proto]); errors.Is(err, errLongLabels) {
 		return http.StatusRequestEntityTooLarge, err
 	} else if err != nil {
@@ -441,7 +461,10 @@ func (r *request) store() error {
 		}
 		if r.reviews {
 			r.reviewCensuses()
+			r.reviewListings()
 		}
+		r.noteHeard()
+		r.savePairLabels()
 		r.takeCensus()
 		r.addProofs()
 		r.gather()

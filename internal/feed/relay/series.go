@@ -114,6 +114,8 @@ type request struct {
 	taken        []takenSeries
 	// proofs are the ups that have replica labels.
 	proofs []identity
+	// heardReports are its ups and counts, if the relay reads its senders.
+	heardReports []heardReport
 
 	// packet is its body, and incoming the series that may belong to selected scrapes.
 	packet    packet
@@ -187,6 +189,7 @@ func (r *request) read(message []byte, decode decoder) error {
 		}
 		r.bring(name, s, wanted)
 		r.countSeries(name, s)
+		r.hearReport(name, s)
 		if wanted {
 			r.unwritten += unwritten
 		} else {

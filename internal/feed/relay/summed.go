@@ -45,12 +45,13 @@ func (f *feed) declareKind() {
 	case f.rule.target != nil:
 		f.tx.DefineSince(f.source, f.rule.target, cmp.Or(f.rule.view, new(view)).first)
 		if v := f.rule.view; v != nil && f.rule == v.rule {
-			v.outlet.declared = f.rule.target.Labels
+			v.outlet.declared = wire.WithOwnLabels(f.rule.target.Labels)
 		}
 	case f.rule.Sum:
+		f.declareRecorded()
 	case slices.ContainsFunc(f.former.members, func(m formerMember) bool { return m.series != 0 }):
 		f.tx.Sum(f.source, &wire.Summed{Labels: []string{wire.AnyLabel}})
-	default:
+	case f.declareRecorded():
 		f.tx.Plain(f.source)
 	}
 }

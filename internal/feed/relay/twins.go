@@ -55,10 +55,18 @@ func (r *Relay) identifyAt(address string, labels labelSet) identity {
 }
 
 func (r *Relay) isReplicaLabel(name string) bool {
-	patterns := r.ReplicaLabels
-	if patterns == nil && !strings.Contains("_"+name, "_is_") && !strings.HasSuffix(name, "read_replica") { // those describe databases
-		patterns = usualReplicaLabels
+	if r.ReplicaLabels == nil {
+		return isUsualReplicaLabel(name) && r.pairLabels.allows(name)
 	}
+	return matchesAny(name, r.ReplicaLabels)
+}
+
+func isUsualReplicaLabel(name string) bool {
+	describesDatabase := strings.Contains("_"+name, "_is_") || strings.HasSuffix(name, "read_replica")
+	return !describesDatabase && matchesAny(name, usualReplicaLabels)
+}
+
+func matchesAny(name string, patterns []string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		end, isPattern := strings.CutPrefix(pattern, "*")
 		return name == pattern || isPattern && strings.HasSuffix(name, end)

@@ -146,7 +146,7 @@ func (r *Relay) defineTarget(v *view) {
 		if v.outlet != nil && v.outlet.declared != nil && r.serves(v.outlet.declared, v) { // so it needs no term
 			shared = v.outlet.declared
 		}
-		v.target, v.sums, v.layout = spool.NewTarget(shared, profile), r.sumsOf(profile), nil
+		v.target, v.sums, v.layout = spool.NewTarget(r.withOwnLabels(shared, v), profile), r.sumsOf(profile), nil
 	}
 	if v.outlet != nil {
 		v.rule = v.ruleFor(v.outlet.name, v.target)
@@ -178,7 +178,7 @@ func (r *Relay) reportOf(v *view, metric string) *reportTarget {
 	if v.reports[metric] == nil {
 		v.reports[metric] = &reportTarget{}
 		if profile := v.selectors.ReportProfile(metric, v.labels); len(profile) > 0 {
-			v.reports[metric].target = spool.NewTarget(v.labels, profile)
+			v.reports[metric].target = spool.NewTarget(r.labelsOfReports(v), profile)
 		}
 	}
 	return v.reports[metric]
@@ -257,6 +257,10 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 	if waits {
 		return nil
 	}
+	return r.newOutlet(of, v)
+}
+
+func (r *Relay) newOutlet(of *instance, v *view) *outlet {
 	name := selection.TargetName(of.job, func(name string) bool { return r.outletNamed(v.machine, name) != nil })
 	return r.addOutlet(v.machine, name, v.labels)
 }
@@ -331,6 +335,9 @@ func (r *Relay) forerunners(of *instance, v *view) (nearest []*outlet) {
 // isBeside tells whether an outlet's labels have been scraped since a view began. Twins change theirs at different times, so
 // the view's own sender decides, if it has had them.
 func (r *Relay) isBeside(of *instance, v *view, o *outlet) bool {
+	if r.isListedBeside(of, v, o) {
+		return true
+	}
 	own := slices.DeleteFunc(r.viewsAs(of, o.identity), func(other *view) bool { return !r.shareSender(v, other) })
 	if len(own) > 0 {
 		return slices.ContainsFunc(own, v.overlaps)
@@ -424,13 +431,14 @@ func (r *Relay) resumeOutlet(machine string, source *spool.Source) {
 	if target == nil || target.Aside || machine == r.Unnamed {
 		return
 	}
-	o := r.addOutlet(machine, source.Metric, target.Labels)
+	labels := wire.WithOwnLabels(target.Labels)
+	o := r.addOutlet(machine, source.Metric, labels)
 	if source.Metric == o.name {
-		o.declared = target.Labels
+		o.declared = labels
 	}
 	if last := loadMemo(source).newest; last > o.last && !r.scraped[[2]string{o.job, o.instance}] {
 		o.job, o.instance, o.last = target.Labels["job"], target.Labels["instance"], last
-		o.identity, o.labels, o.hasUp = identityOf(target.Labels), target.Labels, true
+		o.identity, o.labels, o.hasUp = identityOf(labels), labels, true
 	}
 }
 

@@ -85,7 +85,7 @@ func withLabels(samples []scrape.Sample, labels map[string]string) []scrape.Samp
 	samples = slices.Clone(samples)
 	for i, sample := range samples {
 		merged, all := map[string]string{}, []scrape.Label{}
-		maps.Copy(merged, labels)
+		maps.Copy(merged, wire.WithOwnLabels(labels))
 		maps.Insert(merged, sample.Series.Labels())
 		for name, value := range merged {
 			all = append(all, scrape.Label{Name: name, Value: value})
