@@ -37,7 +37,7 @@ The inventory knows the labels of machines and targets, and only the replicas kn
 |---|---|
 | Take any value that no machine has for the series' own | Needs no question. But `absent(x{machine="new"})` would be uncertain whenever any target has a hole |
 | Refuse | The mend is easy, but the meaning is plain |
-| **Ask the replicas whether a series has the value** | Chosen. Only a matcher that names no machine, or no site with the metric, costs that listing |
+| **Ask the replicas whether a series has the value** | Chosen. Only a matcher that names no machine, or no site with the metric, costs that listing. Beyond 50,000 targets × days it covers the last day alone, which can miss |
 
 If all series with the value lie in holes, the matcher stays Lacuna's. A positive one then matches no source, which the answer says. A negative one keeps those targets' unseen series, so its bounds hold.
 

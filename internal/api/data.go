@@ -47,7 +47,7 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if q.Match, err = s.withOwnLabels(r, q); err != nil {
+	if q.Match, err = s.withOwnLabels(r, wire.Selection{Metric: q.Metric, Match: q.Match, From: q.From, To: q.To}); err != nil {
 		return err
 	}
 	request := query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r), CouldBePartial: true}
@@ -80,6 +80,11 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if selection.To != wire.MaxTime && r.Header.Get(wire.AsStoredHeader) == "" { // backups and producers mean machines
+		if selection.Match, err = s.withOwnLabels(r, selection); err != nil {
+			return err
+		}
+	}
 	ctx, format := r.Context(), negotiate(w, r)
 	// Of the commands, only a backup and a restore ask for readings to the end of time.
 	if format == query.Binary && selection.To == wire.MaxTime {
@@ -100,7 +105,10 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 	if isEarlier {
 		ctx = query.WithoutNotes(ctx)
 	}
-	if format == query.Binary && firstVersion(r) {
+	if format == query.JSON {
+		return s.Queries.WriteWarnedReadings(ctx, asker(r), selection, s.warningsOf(r, selection), w)
+	}
+	if firstVersion(r) {
 		return s.Queries.WritePlainReadings(ctx, asker(r), selection, w)
 	}
 	return s.Queries.WriteReadings(ctx, asker(r), selection, format, w)

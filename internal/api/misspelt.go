@@ -67,8 +67,7 @@ func labelsIn(parsed parser.Expr) (selecting, grouping []string) {
 	return slices.DeleteFunc(selecting, isNoMachines), slices.DeleteFunc(grouping, isNoMachines)
 }
 
-// warnOfMatchers names a label that nothing has, where its matcher passes all series for that. The result cannot tell,
-// so this takes a query. Most labels are found in the last instant.
+// warnOfMatchers names a label that nothing has, where its matcher passes all series for that. The result cannot tell.
 func (s *server) warnOfMatchers(r *http.Request, parsed parser.Expr, result *expr.Result) {
 	known := s.Keeper.Current().LabelNames(callerOf(r).CanRead)
 	isUnknown := func(name string) bool { return name != expr.NameLabel && !slices.Contains(known, name) }
@@ -80,22 +79,30 @@ func (s *server) warnOfMatchers(r *http.Request, parsed parser.Expr, result *exp
 		if selector.Metric() == "" || !slices.ContainsFunc(selector.Machines, func(m *catalog.Matcher) bool { return isUnknown(m.Name) && m.Matches("") }) {
 			continue
 		}
-		var warnings []string
 		first, end := promql.FindMinMaxTime(&parser.EvalStmt{
 			Expr: parsed, Start: time.UnixMilli(result.At.First), End: time.UnixMilli(last), LookbackDelta: time.Millisecond,
 		})
-		for _, span := range slices.Compact([]wire.Span{{From: end, To: end + 1}, {From: first, To: end + 1}}) {
-			q := wire.Query{
-				Metric: selector.Metric(), Match: selector.Machines.String(), From: span.From, To: span.To, Across: "count", Detail: wire.DetailSummary,
-			}
-			answer, err := s.Queries.Answer(r.Context(), query.Request{Query: q, Asker: asker(r)})
-			if warnings = nil; err != nil || len(answer.Warnings) == 0 { // an answer is not lost for a warning
-				break
-			}
-			warnings = answer.Warnings
+		selection := wire.Selection{Metric: selector.Metric(), Match: selector.Machines.String(), From: end, To: end + 1}
+		warnings := s.warningsOf(r, selection)
+		if len(warnings) > 0 && first < end { // most labels are found in the last instant
+			selection.From = first
+			warnings = s.warningsOf(r, selection)
 		}
 		for _, warning := range warnings {
 			result.Warn("%s", warning)
 		}
 	}
+}
+
+// warningsOf returns the warnings that a query gives about a match on series. An answer is not lost for them, so a failure gives none.
+func (s *server) warningsOf(r *http.Request, in wire.Selection) []string {
+	if in.Match == "" || !s.hasSeries(r, in.Metric) {
+		return nil
+	}
+	q := wire.Query{Metric: in.Metric, Match: in.Match, From: in.From, To: in.To, Across: "count", Detail: wire.DetailSummary}
+	answer, err := s.Queries.Answer(r.Context(), query.Request{Query: q, Asker: asker(r)})
+	if err != nil {
+		return nil
+	}
+	return answer.Warnings
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// withOwnLabels returns a query's match, in which the matchers that evidently mean a series' own site or machine name the exported label.
-func (s *server) withOwnLabels(r *http.Request, q wire.Query) (string, error) {
+// withOwnLabels returns a selection's match, in which the matchers that evidently mean a series' own site or machine name the exported label.
+func (s *server) withOwnLabels(r *http.Request, q wire.Selection) (string, error) {
 	if q.Match == "" || !s.hasSeries(r, q.Metric) {
 		return q.Match, nil
 	}

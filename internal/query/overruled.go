@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -82,6 +83,10 @@ func (e *Service) asksForForeignValue(ctx context.Context, snapshot *inventory.S
 	return err == nil && len(targets) == 0 && !slices.ContainsFunc(snapshot.StreamMetrics(c.Names), hasStreams), err
 }
 
+// mostProbedDays bounds the targets × days whose series are searched for a value. Beyond that, only the range's last day is, since the
+// search would take far longer than a query that uses stored totals.
+const mostProbedDays = 50_000
+
 // hasExported tells whether a chosen target, or a series that it has stored, has its own value for a label.
 func (e *Service) hasExported(ctx context.Context, snapshot *inventory.Snapshot, c SeriesChoice, label string) (bool, error) {
 	targets, err := e.targetsInService(ctx, snapshot, &c)
@@ -90,6 +95,14 @@ func (e *Service) hasExported(ctx context.Context, snapshot *inventory.Snapshot,
 	}
 	if len(targets) == 0 {
 		return false, err
+	}
+	var days float64
+	end := min(c.Span.To, time.Now().UnixMilli())
+	for _, s := range targets {
+		days += float64(max(min(s.End, end)-max(s.Start, c.Span.From), 0)) / float64(model.Day)
+	}
+	if days > mostProbedDays {
+		c.Span.From = max(c.Span.From, end-model.Day)
 	}
 	some, _, err := e.findExported(ctx, c, label)
 	return some, err

@@ -138,6 +138,10 @@ func TestAMatcherMeansTheSeriesOwnLabelIfOnlyThatHasItsValue(t *testing.T) {
 	if _, body := a.post(t, "label/instance/values", `match[]=node_uname_info{machine="aarch64"}`); !strings.Contains(body, `["wn2:9100"]`) {
 		t.Errorf("the instances of one architecture are %s", body)
 	}
+	readings := fmt.Sprintf(`metric=node_uname_info&match=machine!="aarch64"&from=%d&to=%d`, *minuteAt(0), *minuteAt(1))
+	if _, body := a.post(t, "../../v1/readings", readings); strings.Contains(body, "aarch64") || !strings.Contains(body, "x86_64") {
+		t.Errorf("the readings of the other architectures are %s", body)
+	}
 	answer, err := a.native.Query(t.Context(), wire.Query{
 		Metric: "node_uname_info", Match: `machine!="aarch64"`, From: *minuteAt(1), To: *minuteAt(2), Across: "count",
 	})
@@ -220,4 +224,17 @@ func TestAQuestionThatNeedsTheInstanceOfARelayedStreamIsRefused(t *testing.T) {
 		`sum by (instance) (cores)`: refused, `node_load1 / on (instance) cores`: refused, `sum(cores{instance!="m:9100"})`: refused,
 		`sum by (instance) (cores offset 5m)`: "", `sum(cores{instance=~".*"})`: "16", `sum without (instance) (cores)`: "16", `count by (__name__) ({__name__=~"jobs|cores"})`: "2 2",
 	})
+}
+
+func TestReadingsWarnOfAMatchThatIsMisspelt(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, slurm("head", "ayr", "slurm"))
+	a.scrapes(t, "head", "slurm", 1, accounts(t, "atlas=45", "cms=15"))
+	for match, warns := range map[string]bool{`acount!="cms"`: true, `account="atlass"`: true, `account!="cms"`: false} {
+		_, body := a.post(t, "../../v1/readings", fmt.Sprintf(`metric=jobs&match=%s&from=%d&to=%d`, match, *minuteAt(0), *minuteAt(1)))
+		if strings.Contains(body, "spelling") != warns {
+			t.Errorf("%s gives %s", match, body)
+		}
+	}
 }

@@ -119,9 +119,11 @@ func TestVmalertFiresAnUnchangedRuleOnce(t *testing.T) {
 	if err := os.WriteFile(rules, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for line, want := range map[string]map[string]string{"certain": {"a": "100", "b": "90"}, "possible": {"a": "100", "b": "154", "c": "640"}} {
+	for line, want := range map[string]map[string]string{
+		"/certain": {"a": "100", "b": "90"}, "/possible": {"a": "100", "b": "154", "c": "640"}, "": {"a": "100", "b": "NaN", "c": "NaN"},
+	} {
 		got := map[string]string{}
-		for _, alert := range firstAlerts(t, a.url+"/"+line, rules) {
+		for _, alert := range firstAlerts(t, a.url+line, rules) {
 			got[string(alert.Labels["site"]+alert.Labels["__lacuna__"])] += string(alert.Annotations["jobs"])
 		}
 		if !maps.Equal(got, want) {

@@ -3,7 +3,6 @@ package promapi_test
 import (
 	"cmp"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
@@ -31,13 +30,4 @@ func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	knowntest.Open(t, `got \[\+Inf\]`, unless(answer.Series[0].Upper[0] == 64, answer.Series[0].Upper))
-}
-
-func TestOpenAMisspeltLabelOfSeriesGetsNoWarningWithReadings(t *testing.T) {
-	t.Parallel()
-	a := startArchive(t)
-	a.declareAll(t, slurm("head", "ayr", "slurm"))
-	a.scrapes(t, "head", "slurm", 1, accounts(t, "atlas=45", "cms=15"))
-	_, body := a.post(t, "../../v1/readings", fmt.Sprintf(`metric=jobs&match={acount!="cms"}&from=%d&to=%d`, *minuteAt(0), *minuteAt(1)))
-	knowntest.Open(t, `"account":"cms"`, unless(strings.Contains(body, "spelling"), body))
 }

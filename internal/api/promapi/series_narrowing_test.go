@@ -18,6 +18,8 @@ func liesWithin(s, earlier *wire.EvaluatedSeries, i int) bool {
 		return false
 	case s.Presence[i] == wire.PresenceAbsent:
 		return true
+	case s.Missing[i] > earlier.Missing[i]:
+		return false
 	case math.IsNaN(s.Lower[i]):
 		return math.IsNaN(earlier.Value[i])
 	}
@@ -41,7 +43,7 @@ func narrows(earlier, answer *wire.Evaluation) error {
 		return slices.IndexFunc(in.Series, func(o wire.EvaluatedSeries) bool { return maps.Equal(s.Labels, o.Labels) })
 	}
 	spell := func(s wire.EvaluatedSeries, i int) string {
-		return fmt.Sprintf("%v %s %v..%v", s.Labels, s.Presence[i], s.Lower[i], s.Upper[i])
+		return fmt.Sprintf("%v %s %v..%v with %d missing", s.Labels, s.Presence[i], s.Lower[i], s.Upper[i], s.Missing[i])
 	}
 	for _, s := range earlier.Series {
 		if slices.Contains(s.Presence, wire.PresenceCertain) && find(answer, s) < 0 {

@@ -105,7 +105,7 @@ type declarers struct {
 	period           int64 // the longest
 }
 
-// addTargets adds those of a selection to the declarers of each metric that they have stored.
+// addTargets adds the targets of a selection to the declarers of each metric that they have stored.
 func (s *server) addTargets(r *http.Request, in selection, byMetric map[string]declarers, answer *reply) error {
 	targets, err := s.targets(r, in)
 	var metrics []string

@@ -50,7 +50,7 @@ type Question struct {
 	Only Part
 }
 
-// Part is some of the rows that a selector has.
+// Part says which rows of a selector are wanted.
 type Part int
 
 // The parts.

@@ -18,6 +18,8 @@ const flushAt = 128 << 10
 type ReadingsWriter struct {
 	W      io.Writer
 	Format Format
+	// Warnings are written only in JSON.
+	Warnings []string
 
 	buf  []byte
 	open wire.Report // names the source whose list of runs is open
@@ -124,6 +126,9 @@ func (w *ReadingsWriter) End(r *wire.Readings) error {
 		}
 		if r.Corrections != nil {
 			b = appendMarshaled(append(b, `,"corrections":`...), r.Corrections)
+		}
+		if w.Warnings != nil {
+			b = appendMarshaled(append(b, `,"warnings":`...), w.Warnings)
 		}
 		b = append(appendCounts(b, &r.Counts), "}\n"...)
 	}
