@@ -284,6 +284,8 @@ func mendOf(err error) string {
 	case errors.Is(err, backup.ErrOlderFirst):
 		return "add --no-resets if lacuna machines reset was not run between the two backups. Otherwise start a new cluster, " +
 			"and give all the files to one lacuna restore"
+	case errors.Is(err, backup.ErrNoMachines):
+		return "put a sound copy in its place, or choose another night with --night"
 	case errors.Is(err, backup.ErrNoTokens):
 		return "leave out --with-tokens, and make the tokens again"
 	case !clashes:

@@ -6,6 +6,6 @@
 
 **Cause.** The move came after the last backup. Somebody vouched for all sites without repeating it, before the agent had connected.
 
-**Fix.** None that we can see: it is open. The archive gets [the same bytes](../two-truths.md) from a machine that died where it was. To allow for a move, one dead machine would have to stop the answers of every site. Refusing the vouch until such machines are named only asks the administrator for the same word twice.
+**Fix.** None that we can see: it is open. The archive gets [the same bytes](../two-truths/early-vouch-lacks-a-move.md) from a machine that died where it was. To allow for a move, one dead machine would have to stop the answers of every site. Refusing the vouch until such machines are named only asks the administrator for the same word twice.
 
 **Test.** The script `producers/early-vouch-lacks-move.py`, which is expected to fail.

@@ -6,6 +6,11 @@
 
 **Cause.** Until every node is upgraded, a void does not record its match. Its entry is then the same as that of a void by name, which must follow its machine.
 
-**Fix.** None. The changelog has the step: reverse and repeat such voids.
+**Fix.** A void by name now stores a match that every term passes. One without a match ends at its machine's next move, and an undecided void makes the rest a tail until somebody reverses it or voids again.
 
-**Test.** It has no expected failure yet.
+**Dropped.** Refusing the move would leave an agent's new site complete without it, since an agent cannot answer. Doubting moves that are stored already would change old answers for every void by name.
+So those still need the old step: reverse and repeat the void.
+
+**Cost.** A void by name of the fifth version looks the same, and needs that decision too.
+
+**Tests.** `TestAMoveUnderAVoidWithoutAMatchIsUnknownUntilSomebodyDecides` and `TestAVoidByNameFollowsItsMachine`.

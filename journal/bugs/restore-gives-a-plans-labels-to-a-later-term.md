@@ -1,4 +1,4 @@
-# A restore gave a planned term's labels to a later term (partly open)
+# A restore gave a planned term's labels to a later term
 
 **Found by** a list that we wrote by hand while tracing seed 940840, at 63b5a04f.
 
@@ -11,6 +11,10 @@
 
 **Test.** The list of this name in `internal/lab/chaos/testdata`.
 
-**Still open** is the seed itself, `testdata/open/overtaken-plan-ends-a-resumed-target.list`. There the new declaration begins no later than the planned term, which must be left out.
+**The seed itself** is `testdata/overtaken-plan-ends-a-resumed-target.list`. There the new declaration begins no later than the planned term, which must be left out.
 A target had resumed in it early, so the streams of the term before end a slot too soon, and that slot passes for a pause.
 We took those ends off in `putBefore`. The list failed as before, so we undid that. Probably `placeTerms` brings the ends back, since it declares the backup's terms again.
+
+Next we restored such streams under an alias. That kept their readings, but split the machine, which the world forbids.
+Now their time until the planned term gets a target without scrapes (`earlystreams.go`), so it is a tail. The list and the seed pass.
+Any reading that such a stream had saved in those seconds stays in the backup, and the restore is meant to name it and exit 1. No test has that case.

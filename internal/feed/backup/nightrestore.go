@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -10,6 +12,9 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
+// ErrNoMachines refuses a night that has lost the index which leads to its machines. Nothing has been changed.
+var ErrNoMachines = errors.New("the night has lost its list of machines")
+
 // RestoreNight is [Options.Restore] for a night of a shelf. It takes every sound object, and lists the others in [Restored.Lost].
 func (o Options) RestoreNight(ctx context.Context, c *client.Client, shelf Shelf, night Night, progress Progress) (Restored, error) {
 	ctx = client.AsStored(ctx)
@@ -17,7 +22,9 @@ func (o Options) RestoreNight(ctx context.Context, c *client.Client, shelf Shelf
 		return Restored{}, err
 	}
 	all, err := shelf.openMachines(ctx, night)
-	if err != nil {
+	if isDamage(err) {
+		return Restored{}, fmt.Errorf("%w: %w", ErrNoMachines, err)
+	} else if err != nil {
 		return Restored{}, err
 	}
 	// No source is done before the last month, so progress goes by the share of the bytes.

@@ -187,7 +187,8 @@ func Copy(ctx context.Context, old Origin, archive *client.Client, o Options) (*
 }
 
 func (j *job) beyondRetention(what string, t int64) error {
-	return fmt.Errorf("%s %s, and this archive keeps nothing before %s: lengthen its retention with lacuna retention set, or give --from %[3]s",
+	return fmt.Errorf("%s %s, and this archive keeps nothing before %s: give --from %[3]s, or lengthen its retention with lacuna retention set, "+
+		"which adds earlier days only while it has no machine",
 		what, spell(t), spell(j.horizon))
 }
 
