@@ -83,6 +83,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 	if err := e.addVoids(); err != nil {
 		return nil, err
 	}
+	e.splitOldVoids(nil)
 	voids := len(e.added) > spans
 	e.applyCorrections()
 	if err := firstError(e.decidePauses(at), e.keepApart(), e.checkReplacements()); err != nil {

@@ -22,16 +22,25 @@ func (c *Correction) isUndecided() bool { return c.Kind == wire.Voided && c.Reas
 // undecidedID returns the id of the undecided void that follows an old one.
 func undecidedID(id string) string { return endedID(id + "?") }
 
-// splitOldVoids ends each old void at a new term with another site or other labels, and makes an undecided one from there on.
-func (e *entry) splitOldVoids() {
-	if len(e.old) == 0 || len(e.terms) <= len(e.old) || !e.old[len(e.old)-1].hasVoids() || e.base.cluster.Features < placement.DatedFeatures {
+// splitOldVoids ends each old void at a move that it meets for the first time, and makes an undecided one from there on.
+// The entries of a backup may bring the move, the void, or both.
+func (e *entry) splitOldVoids(backup []wire.Machine) {
+	if len(e.old) == 0 || len(e.terms) < 2 || e.base.cluster.Features < placement.DatedFeatures {
 		return
 	}
 	for _, c := range standingVoids(slices.Concat(e.corrections(), e.added)) {
-		// A backup that has both the void and the term has had them together.
-		isListed := e.restoring && slices.ContainsFunc(e.in.Corrections, func(in wire.Correction) bool { return in.ID == c.Void })
-		seam, moves := e.newMoveIn(c.Span)
-		if c.Match != "" || c.By != "" || isListed || !moves {
+		if c.Match != "" || c.By != "" {
+			continue
+		}
+		wasKnown := slices.ContainsFunc(e.base.Corrections(e.in.Name), func(known Correction) bool { return known.Void == c.Void })
+		isListed := slices.ContainsFunc(backup, func(in wire.Machine) bool {
+			return slices.ContainsFunc(in.Corrections, func(listed wire.Correction) bool { return listed.ID == c.Void })
+		})
+		seam, moves := e.firstMoveIn(c.Span, func(m *Machine) bool {
+			return wasKnown && slices.ContainsFunc(e.old, func(old *Machine) bool { return old.Since == m.Since }) ||
+				isListed && slices.ContainsFunc(backup, func(in wire.Machine) bool { return sinceOf(&in) == m.Since })
+		})
+		if !moves || !wasKnown && !isListed {
 			continue
 		}
 		before, after := c, c
@@ -46,12 +55,12 @@ func (e *entry) splitOldVoids() {
 	}
 }
 
-// newMoveIn returns where the entry's first new term takes over that lives in a span, and differs from the term before in its site or labels.
-func (e *entry) newMoveIn(span model.Span) (seam int64, found bool) {
+// firstMoveIn returns where the first term takes over that lives in a span, and differs from the term before in its site
+// or labels. It passes over the terms that a void has met before.
+func (e *entry) firstMoveIn(span model.Span, hasMet func(*Machine) bool) (seam int64, found bool) {
 	for i, m := range e.terms[1:] {
 		before := e.terms[i]
-		isNew := !slices.ContainsFunc(e.old, func(old *Machine) bool { return old.Since == m.Since })
-		if isNew && m.End > max(span.From, m.Since) && m.Since < span.To && (m.Site != before.Site || !slices.Equal(m.Labels, before.Labels)) {
+		if m.End > max(span.From, m.Since) && m.Since < span.To && (m.Site != before.Site || !slices.Equal(m.Labels, before.Labels)) && !hasMet(m) {
 			return min(before.End, span.To), true
 		}
 	}

@@ -16,5 +16,9 @@ A target had resumed in it early, so the streams of the term before end a slot t
 We took those ends off in `putBefore`. The list failed as before, so we undid that. Probably `placeTerms` brings the ends back, since it declares the backup's terms again.
 
 Next we restored such streams under an alias. That kept their readings, but split the machine, which the world forbids.
-Now their time until the planned term gets a target without scrapes (`earlystreams.go`), so it is a tail. The list and the seed pass.
-Any reading that such a stream had saved in those seconds stays in the backup, and the restore is meant to name it and exit 1. No test has that case.
+A target without scrapes for that time passed the list, and was on main for a while. But the archive refuses one within a hold of an ended stream, which the list's streams lack, and it had no place for readings.
+
+Now those streams get a term of their own, up to the archive's (`earlystreams.go`). Without that end, the archive took its own term for this one, and lost its labels. Only a look at the listing showed that.
+If the archive's readings leave no room for such a term, the restore names the time and exits 1. We have not made that happen.
+
+**Tests.** That list, and `TestAStreamThatResumedAheadOfAnOvertakenPlanIsRestored`.

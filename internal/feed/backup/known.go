@@ -134,7 +134,7 @@ func (r *restorer) placeTerm(ctx context.Context, term client.Machine, homes []s
 	}
 	if r.wasPlanned(term) {
 		r.leaveOut(term, homes[0])
-		return homes[0], r.coverEarlyStreams(ctx, term, homes[0])
+		return homes[0], r.bridgeEarlyStreams(ctx, term, homes[0])
 	}
 	alias := placed{terms{term}, terms{term}.alias()}
 	if !r.maySplit(term.Name) && !slices.Contains(homes, alias.as) {

@@ -23,10 +23,9 @@ func TestARestoredVoidBySiteEndsWhereItsMachineHasLeft(t *testing.T) {
 	rebuilt.restore(backUp(t, old.Client)).expect("", 1, once)
 }
 
-// oldVoid returns an archive in which n1 has a void without an end, as an earlier version stored one.
-func oldVoid(t *testing.T) (story, string) {
-	old := newStory(t)
-	old.run("n1", 0, 1)
+// oldVoid voids the site of n1 without an end. It returns a backup that has the void as an earlier version stored it, and its id.
+func oldVoid(old story) (_ []byte, id string) {
+	t := old.T
 	void, err := old.Void(t.Context(), client.Void{Match: `{site="ayr"}`, Reason: "a trial"})
 	check(t, err)
 	file := rewriteMachines(t, backUp(t, old.Client), func(m *client.Machine) {
@@ -34,7 +33,7 @@ func oldVoid(t *testing.T) (story, string) {
 			m.Corrections[i].Match = ""
 		}
 	})
-	return newStory(t).restore(file), void.Corrections[0].ID
+	return file, void.Corrections[0].ID
 }
 
 func (s story) moveToTroon() {
@@ -70,7 +69,10 @@ func TestAMoveUnderAVoidWithoutAMatchIsUnknownUntilSomebodyDecides(t *testing.T)
 	} {
 		t.Run(step.want, func(t *testing.T) {
 			t.Parallel()
-			s, first := oldVoid(t)
+			old := newStory(t)
+			old.run("n1", 0, 1)
+			file, first := oldVoid(old)
+			s := newStory(t).restore(file)
 			s.moveToTroon()
 			s.expect("", 0, once)
 			s.expect("", 1, undecided)
@@ -84,6 +86,18 @@ func TestAMoveUnderAVoidWithoutAMatchIsUnknownUntilSomebodyDecides(t *testing.T)
 			check(t, step.decide(s, first, answer.Corrections[named].ID))
 			s.expect("", 1, step.want)
 		})
+	}
+}
+
+func TestARestoredVoidWithoutAMatchLeavesALaterMoveUnknown(t *testing.T) {
+	t.Parallel()
+	old := newStory(t)
+	old.run("n1", 0, 1)
+	rebuilt := newStory(t).restore(backUp(t, old.Client))
+	file, _ := oldVoid(old)
+	rebuilt.moveToTroon()
+	for range 2 {
+		rebuilt.restore(file).expect("", 1, "8..72 of 24")
 	}
 }
 

@@ -5,13 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -61,12 +59,9 @@ func isRefusedForHandover(ctx context.Context, node *client.Client, refusal erro
 		return false
 	}
 	hasStream := func(term client.Machine) bool { return term.Streams[queue].Period != 0 }
-	hasSeries := func(term client.Machine) bool { // of the node's target, or of a tail that stands for it
-		return slices.ContainsFunc(slices.Collect(maps.Values(term.Streams)), func(s client.Stream) bool { return listings.Answers(s.Target, queue) })
-	}
 	for name, terms := range termsByName(listing) {
 		if strings.Contains(refusal.Error(), fmt.Sprintf("of machine %q ", name)) {
-			return slices.ContainsFunc(terms, hasStream) && slices.ContainsFunc(terms, hasSeries)
+			return slices.ContainsFunc(terms, hasStream) && slices.ContainsFunc(terms, hasQueueAsSeries)
 		}
 	}
 	return false
