@@ -31,7 +31,7 @@ func (s *server) eval(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.evaluate(w, r, x)
+	return s.evaluate(w, r, x, false)
 }
 
 func (s *server) present(w http.ResponseWriter, r *http.Request) error {
@@ -49,10 +49,10 @@ func (s *server) present(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.Queries.ParseMatchers(r.Context(), asker(r), v.Get("match"), held); err != nil {
 		return err
 	}
-	return s.evaluate(w, r, x)
+	return s.evaluate(w, r, x, true)
 }
 
-func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Expression) error {
+func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Expression, groupsAsWritten bool) error {
 	parsed, err := expr.Parse(r.Context(), x.Expr)
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	now := s.Keeper.Now().UnixMilli()
 	request := expr.Request{
 		Expr: parsed, Asker: asker(r), Bound: expr.Variant(x.Bound), Estimate: x.Estimate,
-		MustMatch: !asksForAbsence(parsed), OpenLabels: open, ShowsMissing: true,
+		MustMatch: !asksForAbsence(parsed), OpenLabels: open, ShowsMissing: true, GroupsAsWritten: groupsAsWritten,
 	}
 	switch {
 	case x.Step != 0 && x.Wait != 0: // the last steps are what it waits for

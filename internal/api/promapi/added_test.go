@@ -7,9 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/common/model"
 
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -147,6 +150,19 @@ func TestAMatcherMeansTheSeriesOwnLabelIfOnlyThatHasItsValue(t *testing.T) {
 	})
 	if err != nil || answer.Series[0].Observed[0] != 2 {
 		t.Errorf("a query gives %+v, %v; want a count of 2", answer, err)
+	}
+}
+
+func TestNowGroupsByLacunasMachineAsAQueryDoes(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3, func(cfg *node.Config) {
+		behind := time.Since(time.UnixMilli(*minuteAt(9)))
+		cfg.Now = func() time.Time { return time.Now().Add(-behind) }
+	})
+	a := &archive{url: cluster.URL(0), native: cluster.Client()}
+	a.relayed(t, wire.Machine{Name: "wn1", Site: "ayr"}, nil, nodeExporter(10, "x86_64"))
+	if _, body := a.post(t, "../../v1/now", "metric=node_uname_info&by=machine"); !strings.Contains(body, `{"machine":"wn1"}`) {
+		t.Errorf("got %s", body)
 	}
 }
 

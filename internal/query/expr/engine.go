@@ -101,6 +101,8 @@ type Request struct {
 	ForRule bool
 	// ShowsMissing tells that the asker sees each point's count, even if the expression does not choose that variant.
 	ShowsMissing bool
+	// GroupsAsWritten tells that site and machine in a grouping are Lacuna's, even if the series have their own.
+	GroupsAsWritten bool
 	// Ties makes complete figures equal if rounding cannot tell them apart; see [bounds.Ties].
 	Ties  bool
 	Asker string

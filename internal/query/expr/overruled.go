@@ -49,7 +49,7 @@ func (e *evaluation) useOwnLabelsOf(selector *parser.VectorSelector, path []pars
 		selector.LabelMatchers[k] = &labels.Matcher{Type: m.Type, Name: s.Machines[i].Name, Value: m.Value}
 	}
 	for _, label := range []string{catalog.MachineLabel, catalog.SiteLabel} {
-		if err == nil && groupsBy(label, selector, path) && !namesLabel(e.written, catalog.Exported+label) {
+		if err == nil && !e.GroupsAsWritten && groupsBy(label, selector, path) && !namesLabel(e.written, catalog.Exported+label) {
 			err = e.Archive.CheckGrouping(e.ctx, choice, label)
 		}
 	}
