@@ -116,9 +116,6 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 	if req.contentType != "" {
 		r.Header.Set("Content-Type", req.contentType)
 	}
-	if req.method == http.MethodPost && req.target == "/v1/machines" {
-		r.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
-	}
 	if deadline, limited := ctx.Deadline(); limited && !req.paced {
 		// It is rounded up, so that a node does not give up before the caller does.
 		r.Header.Set(wire.TimeoutHeader, wire.FormatTimeout(time.Until(deadline)+time.Millisecond))

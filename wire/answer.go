@@ -39,7 +39,7 @@ type Answer struct {
 	Across string `json:"across"`
 	// Inventory is the version of the inventory that the answer is about.
 	Inventory uint64 `json:"inventory"`
-	// Complete is true only if no gap or tail touches the range and no group is unavailable.
+	// Complete is true only if no gap or tail touches the range, the cluster's time has reached its end, and no group is unavailable.
 	Complete bool `json:"complete"`
 	// GoodEnough, if a tolerance was given, tells whether every cell is within it and no group is unavailable.
 	GoodEnough *bool `json:"good_enough,omitzero"`

@@ -22,9 +22,6 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 	if err := noParameters(r); err != nil {
 		return err
 	}
-	if sent, err := http.ParseTime(r.Header.Get("Date")); err == nil {
-		r = r.WithContext(s.Keeper.WithSenderTime(r.Context(), sent))
-	}
 	body, _, err := requestBody(w, r, maxBody)
 	if err != nil {
 		return err

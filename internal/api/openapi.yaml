@@ -16,7 +16,6 @@ paths:
       operationId: declare
       summary: Declare machines and their streams, all or nothing
       parameters:
-        - {name: Date, in: header, description: "The sender's time. It decides on default starts where the nodes' clocks differ.", schema: {type: string}}
         - $ref: "#/components/parameters/receipt"
       requestBody:
         required: true
@@ -1163,7 +1162,7 @@ components:
             from: {$ref: "#/components/schemas/Time"}
             to: {$ref: "#/components/schemas/Time"}
             inventory: {allOf: [{$ref: "#/components/schemas/Count"}], description: "The version of the inventory that the answer is about."}
-            complete: {type: boolean, description: "No gap or tail touches the range."}
+            complete: {type: boolean, description: "No gap or tail touches the range, and the cluster's time has reached its end."}
     Answer:
       allOf:
         - $ref: "#/components/schemas/Head"

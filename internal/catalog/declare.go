@@ -399,7 +399,7 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 	case newTerm && m.Term() > 1:
 		s.FirstEpoch = m.Seam(period)
 	default:
-		s.FirstEpoch = max(model.Floor(e.now+e.putOff, period)+period, m.Seam(period))
+		s.FirstEpoch = max(model.Floor(e.now, period)+period, m.Seam(period))
 	}
 	if m.setOrigin(&s, s.FirstEpoch); shared {
 		m.setOrigin(&s, other.Origin())

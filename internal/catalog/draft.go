@@ -15,8 +15,6 @@ type Draft struct {
 	// began is when the change was first drafted. Ends are saved for that draft, so a later one must
 	// give the same default since.
 	began int64
-	// putOff is how much later than usual a start or since lies that the declaration at hand leaves out.
-	putOff int64
 	// restoring says that the declaration at hand comes from a backup.
 	restoring bool
 	// seen is its [wire.Declaration.Seen].
@@ -49,9 +47,6 @@ func (s *Catalog) Redraft(began, now int64) *Draft {
 	d.began = began
 	return d
 }
-
-// PutOffDefaults makes each start or since that the next declarations leave out lie so many milliseconds later.
-func (d *Draft) PutOffDefaults(by int64) { d.putOff = by }
 
 // Declare adds a declaration that passed Validate, whole or not at all.
 func (d *Draft) Declare(declaration *wire.Declaration) error {

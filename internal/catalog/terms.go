@@ -229,7 +229,7 @@ func (e *entry) askedSince() int64 {
 	if e.in.Since != nil {
 		return *e.in.Since
 	}
-	return e.began + e.putOff + defaultLead.Milliseconds()
+	return e.began + defaultLead.Milliseconds()
 }
 
 // roundSince rounds up to a time at which each stream whose period changes in a term has a slot

@@ -100,7 +100,7 @@ func writeHolesTable(out io.Writer, a *client.Answer, earlier []client.Report) e
 		fmt.Fprintf(out, "LEVELS ARE INCOMPLETE: on %s, a reading from a hole just before the range could be held into it.\n", plural(len(earlier), "source"))
 	}
 	if len(earlier) == 0 || !a.Complete {
-		writeVerdict(out, a.Counts, a.SourceCount)
+		writeVerdict(out, a.Counts, a.SourceCount, a.Complete)
 	}
 	return nil
 }

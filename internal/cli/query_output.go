@@ -56,7 +56,7 @@ func writeAnswerTable(out io.Writer, a *client.Answer, by []string, zone *time.L
 	if len(a.Unavailable) > 0 {
 		fmt.Fprintf(out, "PARTIAL: %s left out, so there are no totals. See lacuna status.\n", plural(len(a.Unavailable), "group"))
 	} else {
-		writeVerdict(out, a.Counts, a.SourceCount)
+		writeVerdict(out, a.Counts, a.SourceCount, a.Complete)
 	}
 	return writeWorstSources(out, a.Sources)
 }

@@ -109,7 +109,7 @@ func (p readingsTable) source(source *client.SourceReadings, goesOn bool) error 
 }
 
 func (p readingsTable) end(totals *client.Readings, sources int64) error {
-	writeVerdict(p.out, totals.Counts, sources)
+	writeVerdict(p.out, totals.Counts, sources, totals.Complete)
 	return nil
 }
 
@@ -153,7 +153,7 @@ func eachValue(source *client.SourceReadings, visit func(run *client.StoredRun, 
 
 func (p readingsCSV) end(totals *client.Readings, sources int64) error {
 	if !totals.Complete {
-		writeVerdict(p.notes, totals.Counts, sources)
+		writeVerdict(p.notes, totals.Counts, sources, totals.Complete)
 	}
 	return p.flush()
 }

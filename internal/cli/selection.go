@@ -81,11 +81,14 @@ func lacks(c client.Counts) string {
 }
 
 // writeVerdict sums up a range in one line.
-func writeVerdict(out io.Writer, c client.Counts, sources int64) {
+func writeVerdict(out io.Writer, c client.Counts, sources int64, complete bool) {
 	stored := plural(c.Stored, "reading") + " stored from " + plural(sources, "source")
-	if c.Missing == 0 {
+	switch {
+	case complete:
 		fmt.Fprintf(out, "Complete: %s.\n", stored)
-	} else {
+	case c.Missing == 0:
+		fmt.Fprintf(out, "INCOMPLETE: %s; none of those lacks any, but other sources may yet count in this range.\n", stored)
+	default:
 		fmt.Fprintf(out, "INCOMPLETE: %s; %s.\n", stored, lacks(c))
 	}
 }

@@ -107,7 +107,6 @@ type resolver struct {
 	*resolvedWrite
 	// A fact may lie up to MaxAhead after now. It is surely too late only that far after latest.
 	now, latest int64
-	lastReading int64 // of those that are taken
 
 	split       splitter
 	inspector   *inspector
@@ -164,9 +163,6 @@ func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, req Req
 			f = model.Fact{Kind: model.Mark, Epoch: mark.Epoch, Seq: mark.Seq, Time: mark.Through}
 		}
 		r.route(i, machines[i], machine, metric, &f)
-	}
-	if r.lastReading > r.now {
-		s.inventory.NoteReading(r.lastReading)
 	}
 	r.writes = slices.DeleteFunc(r.split.writes, func(p shardWrite) bool { return len(p.facts) == 0 })
 	return r.resolvedWrite
@@ -312,8 +308,6 @@ func (r *resolver) complete(i int, source catalog.Source, f *model.Fact) bool {
 		)
 	case err != nil:
 		return r.doubt(i, wire.CodeConflict, "%v", err)
-	case f.Kind == model.Run:
-		r.lastReading = max(r.lastReading, last)
 	}
 	return true
 }

@@ -117,6 +117,7 @@ func (a *availability) report(ctx context.Context, now int64) (*wire.Availabilit
 	if err != nil {
 		return nil, err
 	}
+	a.markUnended(ctx, a.plan, answer)
 	a.addLives()
 	a.addSlots(answer.Sources)
 	if err := a.addGivenUp(ctx, answer.Sources); err != nil {

@@ -41,6 +41,7 @@ func (e *Service) answerByCalendar(ctx context.Context, r Request) (answer *wire
 		}
 		if err == nil {
 			p.mark(answer)
+			e.markUnended(ctx, p, answer)
 		}
 		return err
 	})

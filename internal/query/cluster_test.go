@@ -207,6 +207,8 @@ func (n *testNode) At(_ context.Context, revision uint64, _ string) (*inventory.
 
 func (n *testNode) Recorded(context.Context, int64) error { return nil }
 
+func (n *testNode) Present() (now, latest int64) { return wire.MaxTime, wire.MaxTime }
+
 func (n *testNode) Decided(context.Context, string, catalog.Matchers, int64) (*inventory.Snapshot, error) {
 	return n.Current(), nil
 }

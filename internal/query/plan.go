@@ -114,6 +114,8 @@ type plan struct {
 	undeclared []wire.Group
 	// corrections has those that touch the selection, for each machine.
 	corrections []wire.Correction
+	// reached is the cluster's time just before the snapshot was taken.
+	reached int64
 	// cachedByAll tells that the range lies in the last sharedDays.
 	cachedByAll bool
 	// final tells replicas to answer even if they know a newer inventory.
@@ -151,6 +153,7 @@ func (e *Service) renew(ctx context.Context, p *plan) error {
 	if len(p.undeclared) > 0 { // which the earlier passes lack
 		fresh.undeclared = p.undeclared
 	}
+	fresh.reached = p.reached // the earlier passes lack the machines that have begun since
 	fresh.final, fresh.used, fresh.again = p.final || used, true, p.again
 	*p = *fresh
 	return nil
@@ -265,6 +268,7 @@ func (e *Service) plan(
 		}
 	}
 	for refreshed := false; ; refreshed = true {
+		reached, _ := e.Inventory.Present()
 		snapshot, err := e.decided(ctx, s.Metric, matchers, s.To)
 		if err != nil {
 			return nil, inventoryError(ctx, err)
@@ -295,6 +299,7 @@ func (e *Service) plan(
 				"%d sources from %d to %d may have more readings than 63 bits can count: shorten the range", p.sources,
 				s.From, s.To)
 		case p.sources > 0:
+			p.reached = reached
 			p.corrections, err = e.touching(ctx, asker, s, matchers, snapshot)
 			return p, err
 		case refreshed:

@@ -95,7 +95,7 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 		err = stream.run(ctx)
 		totals.Inventory, totals.Counts = p.snapshot.Version, render.Counts(stream.stored, stream.counts)
 		totals.Corrections = nameOnce(p.corrections)
-		totals.Complete = totals.Missing == 0 && len(p.undeclared) == 0 && !leftOut
+		totals.Complete = err == nil && totals.Missing == 0 && len(p.undeclared) == 0 && !leftOut && e.hasEnded(ctx, p, s.To)
 		return err
 	})
 	if err != nil {

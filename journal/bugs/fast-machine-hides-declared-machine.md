@@ -9,3 +9,5 @@
 **Fix.** Such a start moves only as far as a range that was asked about. It stays open where the fast machine asks too.
 
 **Test.** `TestAMachineBeginsAtTheTrueTime`, and `TestKnownIssueOfAFastMachineThatPassesForTheRightOne` for the rest.
+
+**Since replaced.** The guesses and their tests are deleted: [no range is complete before it has ended](slow-nodes-call-the-future-complete.md).

@@ -23,3 +23,5 @@ We had seen that, and called it a cost. Now such a start moves only as far as a 
 
 **Open.** `TestKnownIssueOfSlowClocksThatPassForRight`. If all nodes are slow, they get the same bytes as right ones with fast producers. And a start that is given, and lies between the two
 times, is in the future if the other clock is the wrong one. To move or refuse either would make totals complete without a machine that runs. That is worse than a `missing` that grows, whose bounds hold.
+
+**Since replaced.** The guesses and their tests are deleted: [no range is complete before it has ended](slow-nodes-call-the-future-complete.md).

@@ -85,6 +85,7 @@ func TestAMachineCountsOnceThroughAnyHandovers(t *testing.T) {
 		s.Link.Down.Store(false)
 		time.Sleep(time.Minute)
 		s.scrape("jobs 7", "jobs 7")
+		time.Sleep(scrapePeriod * time.Millisecond) // for the last slot to end
 		for i, tick := range s.times {
 			from := model.Floor(tick, scrapePeriod)
 			a, err := s.Admin.Query(s.Context(), client.Query{Metric: "jobs", From: from, To: from + scrapePeriod})

@@ -88,7 +88,7 @@ func TestChangedFlagsBeginATermAndLeaveNoHole(t *testing.T) {
 				To:     s.origin + restarted + 1 + more*c.interval,
 			})
 			period := client.Duration(periodFor(c.interval))
-			if err != nil || got.Stored != 4+more || !got.Complete || terms[1].Streams["load"].Period != period ||
+			if err != nil || got.Stored != 4+more || got.Missing != 0 || terms[1].Streams["load"].Period != period ||
 				fmt.Sprint(terms[1].Labels) != fmt.Sprint(c.labels) {
 				t.Errorf("got %+v, %v in the terms %+v", got, err, terms)
 			}

@@ -177,7 +177,6 @@ func (k *Keeper) recordClock(r steady.Report, ahead time.Duration) {
 func (k *Keeper) Recorded(ctx context.Context, to int64) error {
 	k.clock.mu.Lock()
 	now := k.clock.State(k.uptime())
-	k.clock.NoteQuestion(steady.Micros(1000*to), k.uptime())
 	k.clock.mu.Unlock()
 	for began := time.Now(); now.Basis != steady.Unknown && k.recorded() < min(to, now.Time.Millis()); {
 		// A disk that is only slow takes one write to show that, and another to lengthen the lease.

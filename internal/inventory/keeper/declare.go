@@ -46,13 +46,12 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 	if step.Refit {
 		return k.refit(ctx, &d)
 	}
-	slow := k.slowBy(ctx)
-	s, draft, err := k.vet(ctx, &d, slow)
+	s, draft, err := k.vet(ctx, &d)
 	if s != nil && err != nil && (wire.HasCode(err, wire.CodeBackdated) || s.Intent() != nil) {
 		// An earlier copy may have been in time, and lie in Raft's log alone. Once the leader has answered a
 		// declaration that is behind it in the queue, it is in the inventory or never will be.
 		if _, err = k.request(ctx, request{Declare: new(wire.Declaration)}); err == nil {
-			s, draft, err = k.vet(ctx, &d, slow)
+			s, draft, err = k.vet(ctx, &d)
 		}
 	}
 	if err != nil {
@@ -73,7 +72,7 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 		return s.Version, nil
 	}
 	vetted := time.Now()
-	out, err := k.request(ctx, request{Declare: &d, Slow: slow})
+	out, err := k.request(ctx, request{Declare: &d})
 	if err == nil {
 		k.noteSpread(out.Revision)
 	}
@@ -97,14 +96,13 @@ func (k *Keeper) Amend(ctx context.Context, entries []wire.Machine) error {
 
 // vet drafts a declaration behind a barrier. With a refusal that an undecided declaration could overturn,
 // it returns the snapshot too.
-func (k *Keeper) vet(ctx context.Context, d *wire.Declaration, slow int64) (*inventory.Snapshot, *catalog.Draft, error) {
+func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snapshot, *catalog.Draft, error) {
 	s, err := k.Refresh(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	delay, doubt := k.doubt(), k.lastingDoubt(ctx)
 	draft := s.Draft(k.now())
-	draft.PutOffDefaults(slow)
 	by := authorityOf(ctx)
 	draft.SetAuthor(by.author(s))
 	if err = by.mayDeclare(s, draft, d); err != nil {
@@ -163,7 +161,6 @@ func (k *Keeper) latestStart(admin bool) int64 {
 type queued struct {
 	*wire.Declaration
 	by      *authority
-	slow    int64
 	effort  int64
 	refusal error
 	// drafted says that some draft of its batch has held it.
@@ -205,7 +202,7 @@ func lateBy(delay, err error) error {
 }
 
 func (l *leader) enqueue(ctx context.Context, r request) (outcome, error) {
-	q := &queued{Declaration: r.Declare, by: r.By, slow: r.Slow, done: make(chan struct{})}
+	q := &queued{Declaration: r.Declare, by: r.By, done: make(chan struct{})}
 	q.effort, _ = l.Current().Effort(r.Declare)
 	select {
 	case l.queue <- q:
@@ -342,7 +339,6 @@ func (l *leader) plan(s *inventory.Snapshot, began, now int64, batch []*queued, 
 		err := cmp.Or(q.by.check(s, now), q.by.mayDeclare(s, draft, q.Declaration),
 			failed.against(q.Declaration))
 		if err == nil {
-			draft.PutOffDefaults(q.slow)
 			draft.SetAuthor(q.by.author(s))
 			err = draft.DeclareWithin(q.Declaration, l.quota(s, q.by))
 		}

@@ -50,9 +50,6 @@ type request struct {
 	// Refit is a declaration with [wire.Restore.Refit].
 	Refit *wire.Declaration `json:",omitempty"`
 
-	// Slow is by how many milliseconds the default starts of Declare are put off.
-	Slow int64 `json:",omitempty"`
-
 	By     *authority `json:",omitempty"`
 	Ticket *Ticket    `json:",omitempty"`
 	// Undated says that the ticket is the node's own, so the request may have been made at any time before.

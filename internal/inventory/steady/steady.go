@@ -90,8 +90,6 @@ type Report struct {
 	// Shown is the latest that its steady time has been, and Recorded the lease on its disk. Neither runs, and a
 	// confirmation voids both.
 	Shown, Recorded Micros `json:",omitempty"`
-	// ReadingLead and Asked are what the sender has taken in [Clock.NoteReading] and [Clock.NoteQuestion].
-	ReadingLead, Asked Micros `json:",omitempty"`
 	// Bound is the sender's [Clock.BoundBy] the receiver.
 	Bound *Micros `json:",omitempty"`
 }
@@ -119,8 +117,7 @@ type Clock struct {
 	backedAt Micros
 	wall     Micros // this node's own clock
 	// shown and recorded are those of this node's [Report], the first as of the last Step.
-	shown, recorded    Micros
-	readingLead, asked Micros
+	shown, recorded Micros
 }
 
 type heard struct {
@@ -149,7 +146,7 @@ func (c *Clock) State(uptime Micros) State {
 // Report returns what the node tells its peers.
 func (c *Clock) Report(uptime, wall Micros) Report {
 	s := c.State(uptime)
-	return Report{Wall: wall, State: s, Shown: max(c.shown, s.Time), Recorded: c.recorded, ReadingLead: c.readingLead, Asked: c.asked}
+	return Report{Wall: wall, State: s, Shown: max(c.shown, s.Time), Recorded: c.recorded}
 }
 
 // NoteRecord takes a state that has reached the disk.
@@ -279,7 +276,6 @@ func (c *Clock) Step(e Evidence) {
 		c.shedLag(peers, e.Uptime)
 	}
 	c.keepReached(before, peers, e.Uptime)
-	c.readingLead = c.borneOut(c.readingLead)
 	agrees := func(wall Micros) bool { return near(wall, c.state.Time) }
 	if c.backed = c.state.Basis == Checked && slices.ContainsFunc(walls, agrees); c.backed {
 		c.backedAt = e.Uptime

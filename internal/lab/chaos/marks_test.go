@@ -44,7 +44,8 @@ func (f *federation) checkMarks(ctx context.Context, node *client.Client, q clie
 			return breaks(rightMarks, "%d cells have %d marks", len(s.Lower), len(s.GoodEnough))
 		}
 	}
-	if *a.GoodEnough != all || a.Complete != (a.Missing == 0) {
+	isUnended := !a.Complete && len(a.Warnings) > 0 && a.To > now()-step
+	if *a.GoodEnough != all || a.Complete != (a.Missing == 0) && !isUnended {
 		return breaks(rightMarks, "with %d missing, the answer is complete: %v, and good enough: %v", a.Missing, a.Complete, *a.GoodEnough)
 	}
 	if needsHoles {

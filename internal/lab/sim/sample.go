@@ -120,7 +120,7 @@ func consistent(q client.Query, a *client.Answer, buckets int) error {
 	case a.From != q.From || a.To != q.To || a.Metric != q.Metric ||
 		a.Over != q.Over || a.Then != q.Then || a.Across != q.Across:
 		return errors.New("the answer is to another question")
-	case a.Complete != (a.Missing == 0) || a.Missing != a.InGaps+a.InTail || len(a.Unavailable) > 0:
+	case a.Complete != (a.Missing == 0) && (a.Complete || len(a.Warnings) == 0) || a.Missing != a.InGaps+a.InTail || len(a.Unavailable) > 0:
 		return fmt.Errorf("complete is %t with totals %+v and %d groups unavailable", a.Complete, a.Counts, len(a.Unavailable))
 	}
 	var stored, missing int64

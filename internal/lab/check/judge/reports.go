@@ -60,7 +60,9 @@ func (j *judge) checkTotals(e *record.Event, all []*outlook, got client.Counts, 
 	if complete {
 		j.count(Honest, "complete answers", 1)
 	}
-	if complete != (got.Missing == 0) {
+	// No range is complete before the cluster's time has passed its end.
+	mayBeUnended := len(j.wrongClocks) > 0 || e.Query.To > j.events[0].Wall.Add(e.Begin).UnixMilli()
+	if complete != (got.Missing == 0) && (complete || !mayBeUnended) {
 		j.fail(Honest, e, "complete is %v, and missing is %d", complete, got.Missing)
 	}
 	if !j.checkCounts(e, "the totals", all, got) {
