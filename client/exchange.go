@@ -123,6 +123,9 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 	if user, named := ctx.Value(userKey{}).(string); named {
 		r.Header.Set(wire.UserHeader, url.PathEscape(user))
 	}
+	if site, tells := ctx.Value(clockSiteKey{}).(string); tells {
+		r.Header.Set(wire.ClockHeader, wire.FormatClock(time.Now().UnixMilli(), site))
+	}
 	if ctx.Value(asStoredKey{}) != nil {
 		r.Header.Set(wire.AsStoredHeader, "1")
 	}

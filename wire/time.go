@@ -1,9 +1,17 @@
 package wire
 
+import (
+	"net/url"
+	"strconv"
+	"strings"
+)
+
 // Times is the reply to GET /v1/time.
 type Times struct {
 	// Now is the time by the nodes' clocks.
 	Now int64 `json:"now"`
+	// Witnessed says that a time service, or the clocks of most sites, agree with Now. A producer whose clock differs then goes by Now.
+	Witnessed bool `json:"witnessed,omitzero"`
 	// Horizon is the beginning of the oldest kept day; zero if nothing expires.
 	Horizon  int64    `json:"horizon,omitempty"`
 	Horizons Horizons `json:"horizons,omitempty"`
@@ -33,3 +41,19 @@ const (
 	// PlannedAhead is how far ahead an end may lie, and a start or a since that an administrator gives, in milliseconds.
 	PlannedAhead = int64(90 * Day)
 )
+
+// ClockHeader tells /v1/time what a producer's clock shows, and the producer's site.
+const ClockHeader = "Lacuna-Clock"
+
+// FormatClock returns the value of a [ClockHeader].
+func FormatClock(now int64, site string) string {
+	return strconv.FormatInt(now, 10) + " " + url.PathEscape(site)
+}
+
+// ParseClock reads the value of a [ClockHeader].
+func ParseClock(value string) (now int64, site string, ok bool) {
+	digits, escaped, _ := strings.Cut(value, " ")
+	now, err := strconv.ParseInt(digits, 10, 64)
+	site, malformed := url.PathUnescape(escaped)
+	return now, site, err == nil && malformed == nil && site != "" && now >= 0 && now <= MaxTime
+}

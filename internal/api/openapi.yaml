@@ -387,6 +387,8 @@ paths:
     get:
       operationId: time
       summary: The nodes' time, and the oldest kept day
+      parameters:
+        - {name: Lacuna-Clock, in: header, description: "What a producer's clock shows, in Unix milliseconds, then a space and its site, percent-encoded. It counts if the token may write there.", schema: {type: string}}
       responses:
         "200":
           description: The times. There is no horizon if nothing has expired.
@@ -400,6 +402,7 @@ paths:
                   now: {$ref: "#/components/schemas/Time"}
                   horizon: {$ref: "#/components/schemas/Time"}
                   horizons: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}, description: "Those of the streams that expire sooner, by name."}
+                  witnessed: {type: boolean, description: "A time service, or the clocks of most sites, agree with `now`."}
                   archive: {type: string, description: The id of the archive.}
                   features: {type: integer, description: The set of features that is on.}
                   backdating: {type: string, description: "How far back a write token may date its sites' starts, terms and streams. Absent if it may not."}

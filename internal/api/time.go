@@ -15,8 +15,12 @@ func (s *server) tellTime(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if shown, site, told := wire.ParseClock(r.Header.Get(wire.ClockHeader)); told && callerOf(r).CanWrite(site) {
+		s.Keeper.NoteSiteTime(site, shown)
+	}
 	current := s.Keeper.Current()
 	times := wire.Times{Now: now, Horizon: max(current.Horizon, 0), Archive: current.ID, Features: int(current.Features)}
 	times.Horizons, times.Backdating = current.Horizons(), wire.Duration(current.BackdatingSpan())
+	times.Witnessed = s.Keeper.IsTimeWitnessed()
 	return writeJSON(w, http.StatusOK, times)
 }

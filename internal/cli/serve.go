@@ -14,6 +14,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/base/kernelclock"
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
@@ -59,6 +60,7 @@ func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 		Name: c.Name, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, PeerListen: c.PeerListen,
 		ReplaceAfter: c.ReplaceAfter.Std(), Retention: keeper.NoRetention, TrustDisk: c.TrustDisk,
 		SlowQuestion: c.SlowQuestion.Std(), CellLabel: c.CellLabel, Markers: cmp.Or(c.MarkerDir, marker.UsersFolder()),
+		KernelClock: kernelclock.System,
 	}
 	if c.Retention != nil {
 		cfg.Retention = time.Duration(*c.Retention)

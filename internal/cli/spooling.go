@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/kernelclock"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
@@ -85,7 +86,7 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 	readings, err := spool.Open(spool.Config{
 		Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, OwnMachine: role == agentRole, Log: log,
 		Kernel: f.kernel, HasTwin: f.hasTwin, Hardware: f.hardware, Copyable: f.copyable, Board: f.board,
-		Replaces: f.replaces, Unnamed: unnamed, Reserve: reserve, Names: f.names,
+		Replaces: f.replaces, Unnamed: unnamed, Reserve: reserve, Names: f.names, KernelClock: kernelclock.System,
 	})
 	if err != nil {
 		return err

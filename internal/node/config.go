@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/base/kernelclock"
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
@@ -54,6 +55,8 @@ type Config struct {
 	Now func() time.Time
 	// MachineUptime replaces the system's.
 	MachineUptime func() steady.Micros
+	// KernelClock, if set, tells whether a time service keeps the wall clock.
+	KernelClock kernelclock.Reader
 	// TidyEvery replaces the minutes that pass between checkpoints, and before expiry relies on a snapshot
 	// of the inventory. It is for tests in which days pass within seconds.
 	TidyEvery time.Duration

@@ -182,7 +182,7 @@ func (n *Node) assemble() (err error) {
 		FirstAdmin: firstAdmin, Key: key, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Extents: n.ingest.Extents, Search: n.ingest.Search,
 		Shards: n.shardReports, Outliers: n.outliers,
-		Account: n.account, Reserve: n.reserve, MachineUptime: cfg.MachineUptime,
+		Account: n.account, Reserve: n.reserve, MachineUptime: cfg.MachineUptime, KernelClock: cfg.KernelClock,
 	})
 	if err != nil {
 		return err

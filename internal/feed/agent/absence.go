@@ -200,7 +200,7 @@ func (a *Agent) Stop() {
 	if !a.TrustShutdowns || !a.Host.ShuttingDown() {
 		return
 	}
-	now := a.Host.Now()
+	now := a.now()
 	// If the spool cannot be written, that time stays unknown.
 	_ = a.Spool.Update(func(tx *spool.Tx) {
 		for _, collector := range a.streams() {

@@ -50,6 +50,7 @@ type Agent struct {
 	hold client.Duration
 	// unstored is the first of the ticks of which the spool has not been told, or zero.
 	unstored int64
+	stretch  stretch
 }
 
 type state struct {
@@ -64,10 +65,10 @@ func (a *Agent) Run(ctx context.Context) {
 	// Each agent has its own phase, so that a federation does not write all at once. It is not derived
 	// from the name: the readings of two clones must differ, or neither would learn of the other.
 	share := rand.Float64() / 4
-	last := a.Host.Now().Wall
+	last := a.awaitComparison(ctx)
 	a.Announce(model.Floor(last, int64(a.Period)) + int64(a.Period) + int64(share*float64(a.Period)))
 	for ctx.Err() == nil {
-		now, period := a.Host.Now().Wall, int64(a.pace())
+		now, period := a.now().Wall, int64(a.pace())
 		phase := int64(share * float64(period))
 		last = model.Floor(last, period)
 		if wait := last + period + phase - now; wait > 0 && now >= last {
@@ -110,14 +111,14 @@ func (a *Agent) Announce(t int64) {
 
 // Tick takes the readings scheduled for time t, and makes them durable.
 func (a *Agent) Tick(ctx context.Context, t int64) {
-	now := a.Host.Now()
+	now, correction := a.now(), a.Spool.Correction()
 	awaitScrapes := a.beginScrapes(ctx, now.Wall)
 	values := a.collect(ctx)
 	results, scrapedAt := awaitScrapes(), a.scrapeTime(t, now.Wall)
 	if ctx.Err() != nil {
 		return
 	}
-	if a.Host.Now().Up-now.Up > int64(a.Period) { // frozen or suspended meanwhile: they may be of a later time
+	if a.now().Up-now.Up > int64(a.Period) { // frozen or suspended meanwhile: they may be of a later time
 		a.Log.Warn("a tick took longer than the period: its readings will show as a gap")
 		values = slices.Repeat([]float64{math.NaN()}, len(values))
 		for _, result := range results {
@@ -134,6 +135,7 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 		}
 		return tx.TakeScrape(source, scrapedAt, *scrapes[i-len(values)])
 	}
+	shifted, step := a.stretch.followCorrection(t, now, correction)
 	var behind int64
 	var failed error
 	err := a.store(func(tx *spool.Tx) {
@@ -141,6 +143,9 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 		scrapes = a.judgeScrapes(tx, results, scrapedAt)
 		for i, collector := range a.streams() {
 			source, err := a.source(tx, collector)
+			if err == nil {
+				retractShifted(tx, source, shifted, step, t)
+			}
 			if err == nil && a.unstored != 0 {
 				tx.Saw(source, a.unstored)
 				tx.Saw(source, max(a.unstored, t-int64(a.pace())))

@@ -11,7 +11,7 @@ import (
 
 // No sample arrives before it is taken. One that seems to was stamped by a fast clock, and says nothing of the time that
 // it names. It is stored, and that time retracted. This takes two witnesses, the relay's clock and the archive's, since
-// either may be the one that is wrong. Until the spool has heard the second, it keeps the doubt.
+// either may be the one that is wrong, unless the archive's has a witness of its own. Until the spool has heard the second, it keeps the doubt.
 
 const (
 	// ordinarySkew is how far clocks may differ before their samples are doubted.
@@ -29,6 +29,9 @@ func (f *feed) doubtSamplesAhead() {
 	now, hold, skew := f.now, cadence.Hold(f.interval), ordinarySkew.Milliseconds()
 	if known { // a sample that is over an interval ahead takes the place of another
 		now, skew = max(now, archive), min(skew, max(f.interval, leastSkew.Milliseconds()))
+	}
+	if f.tx.IsArchiveTimeRight() {
+		now = archive
 	}
 	for _, s := range slices.Backward(f.samples) {
 		if s.time <= now+skew {

@@ -38,12 +38,12 @@ func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, err
 	}
 	var times wire.Times
 	asked := time.Now()
-	if err := archive.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
+	if err := archive.Call(client.TellingClock(ctx, s.cfg.Site), http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
 		s.noteForbiddenSite(ctx, err)
 		return 0, err
 	}
 	answered := time.Now()
-	s.reportOffset(times.Now, asked, answered)
+	s.reportOffset(times, asked, answered)
 	fed, err := s.formerArchive(ctx, archive, times)
 	if fed != "" {
 		err = s.await(ctx, archive, fed)
@@ -55,10 +55,11 @@ func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, err
 	defer s.mu.Unlock()
 	s.answering, s.awaiting = times.Archive, awaiting{}
 	s.archiveTime, s.askedAt = times.Now, answered
+	s.correctClock(times, asked, answered)
 	s.noteFeatures(times.Features)
 	s.horizons, s.backdating = times.Horizons, int64(times.Backdating)
 	// As in [final], what is not a day old by this machine's clock has not expired.
-	if horizon := min(times.Horizon, model.Floor(time.Now().UnixMilli(), model.Day)-model.Day); horizon != s.horizon {
+	if horizon := min(times.Horizon, model.Floor(s.now(), model.Day)-model.Day); horizon != s.horizon {
 		s.horizon = horizon
 		s.resweep()
 	}

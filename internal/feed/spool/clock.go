@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Rewind takes a source back from the future, where a wrong clock took it. Its unsent readings from
@@ -52,17 +53,18 @@ func (s *Spool) rewind(source *Source, wrongFrom, t int64) {
 // mostOffset is how far this machine's clock may be from the archive's without a warning.
 const mostOffset = time.Second
 
-// reportOffset logs how far this machine's clock is from that of an archive, which told its time between two moments. A reading's
-// time is its source's word, so nothing else shows a clock that is steadily off.
-func (s *Spool) reportOffset(theirs int64, asked, answered time.Time) {
+// reportOffset logs how far this machine's clock is from that of an archive, which told its time between two moments. Without
+// a witness, nothing else shows a clock that is steadily off.
+func (s *Spool) reportOffset(theirs wire.Times, asked, answered time.Time) {
 	within := answered.Sub(asked)/2 + time.Millisecond
-	ahead := answered.Add(-within).Sub(time.UnixMilli(theirs))
+	ahead := answered.Add(-within).Sub(time.UnixMilli(theirs.Now))
 	figures := []any{"ahead", ahead.Round(time.Millisecond), "give_or_take", within.Round(time.Millisecond)}
 	if ahead.Abs()-within > mostOffset {
-		s.warnOffset.Do(func() {
-			s.cfg.Log.Warn("this machine's clock differs from the archive's, and the times that it gives are off by as much: "+
-				"set the wrong one right", figures...)
-		})
+		trouble := "this machine's clock differs from the archive's, and the times that it gives are off by as much: set the wrong one right"
+		if theirs.Witnessed && !s.cfg.KernelClock.Read().Synchronised {
+			trouble = "this machine's clock is wrong, so its readings get the archive's time: set it right"
+		}
+		s.warnOffset.Do(func() { s.cfg.Log.Warn(trouble, figures...) })
 		return
 	}
 	s.noteOffset.Do(func() { s.cfg.Log.Info("compared this machine's clock with the archive's", figures...) })
@@ -84,11 +86,12 @@ func (s *Source) isAhead(now int64) bool {
 // mendClock rewinds the sources that are in the future, by this machine's clock and the archive's.
 // One clock is not enough: if it had fallen behind, good readings would be dropped.
 func (s *Spool) mendClock(ctx context.Context, archive *client.Client) error {
+	s.compareClocks(ctx, archive)
 	if len(s.sourcesAhead()) == 0 {
 		return nil
 	}
 	theirs, err := s.askTime(ctx, archive)
-	now := time.Now().UnixMilli()
+	now := s.now()
 	if err != nil || max(theirs-now, now-theirs) > client.MaxAhead {
 		return err
 	}
@@ -105,7 +108,7 @@ func (s *Spool) mendClock(ctx context.Context, archive *client.Client) error {
 func (s *Spool) sourcesAhead() (ahead []Source) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now().UnixMilli()
+	now := s.now()
 	if s.latest <= now+client.MaxAhead {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestASourceKnowsAllThatItsClockHasPutAhead(t *testing.T) {
@@ -69,7 +70,7 @@ func TestOnlyAClockThatIsSurelyOffGetsAWarning(t *testing.T) {
 	} {
 		var log strings.Builder
 		s := &Spool{cfg: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}}
-		s.reportOffset(asked.Add(c.theirs).UnixMilli(), asked, asked.Add(c.took))
+		s.reportOffset(wire.Times{Now: asked.Add(c.theirs).UnixMilli()}, asked, asked.Add(c.took))
 		if !regexp.MustCompile(c.want).MatchString(log.String()) {
 			t.Errorf("%+v: got %s", c, &log)
 		}

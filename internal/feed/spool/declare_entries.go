@@ -122,8 +122,8 @@ func (d *declarer) firstSlot(source *Source) int64 {
 		start = source.reach()
 	}
 	if d.cfg.OwnMachine && d.now != 0 { // the machine runs, whatever its clock says
-		if period := int64(source.Period); d.skew < -period {
-			start = source.Tick(start + d.skew)
+		if skew := d.skew - d.Correction(); skew < -int64(source.Period) {
+			start = source.Tick(start + skew)
 		}
 		start = max(min(start, source.Tick(d.now)+2*int64(source.Period)), d.expired)
 	}

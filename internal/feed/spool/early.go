@@ -37,7 +37,7 @@ func (s *Spool) noteEarly(source *Source, e entry) {
 	}
 	source.early = from
 	s.redeclare(source)
-	if source.isAside() || from >= time.Now().UnixMilli()-s.backdating && !source.double { // the spool admits that time itself
+	if source.isAside() || from >= s.now()-s.backdating && !source.double { // the spool admits that time itself
 		return
 	}
 	s.warnEarly.Do(func() {

@@ -173,7 +173,7 @@ func (d *declarer) rivalIsAnotherMachine(ctx context.Context, family []Source) (
 	if !ok || i < 0 || rival.kernel == d.feederOf(&family[i]).kernel {
 		return false, nil
 	}
-	runs, err := readingsSince(ctx, d.archive, &family[i], max(d.opened.UnixMilli(), time.Now().Add(-4*family[i].step()).UnixMilli()))
+	runs, err := readingsSince(ctx, d.archive, &family[i], max(d.openedAt(), d.Spool.now()-4*family[i].step().Milliseconds()))
 	return slices.ContainsFunc(runs, func(run client.StoredRun) bool { return run.Epoch == rival.epoch }), err
 }
 
@@ -189,7 +189,7 @@ func (s *Spool) lookForRival(ctx context.Context, archive *client.Client) error 
 			continue
 		}
 		pause = source.step() / 16
-		runs, err := readingsSince(ctx, archive, source, s.opened.UnixMilli())
+		runs, err := readingsSince(ctx, archive, source, s.openedAt())
 		if err == nil && len(runs) > 0 {
 			s.change([]Source{*source}, func(source *Source) {
 				if time.Now().Before(source.yieldUntil) && source.savedEpoch == 0 {

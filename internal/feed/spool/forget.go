@@ -27,7 +27,7 @@ func (s *Spool) forgetIdle(inUse map[*Source]Source) bool {
 	if time.Since(s.searchedAt) < time.Second { // a request may name a million new sources
 		return false
 	}
-	now := time.Now().UnixMilli()
+	now := s.now()
 	s.forget(func(source *Source) bool {
 		_, used := inUse[source]
 		return !used && source.Next+max(model.Day, 2*int64(source.Period)) < now

@@ -96,6 +96,8 @@ func encodeSource(s *Source) []byte {
 	bits |= flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	bits |= flag(s.recalled.labels != 0)<<10 | flag(s.recalled.born != 0)<<11 | flag(s.target != nil)<<17
 	bits |= flag(s.localMetric != "")<<21 | flag(len(s.spells) > 0)<<22 | flag(len(s.seen) > 0)<<25 | flag(len(s.placings) > 0)<<26
+	hasBoot := len(s.premature.spans) > 0 && s.premature.boot != ""
+	bits |= flag(hasBoot) << 30
 	b = appendInts(b, bits, int64(s.term), s.recalled.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.recalled.labels != 0 {
 		b = appendInts(b, int64(s.recalled.labels))
@@ -123,6 +125,9 @@ func encodeSource(s *Source) []byte {
 	}
 	if p := s.premature; len(p.spans) > 0 {
 		b = appendInts(appendSpans(b, p.spans), p.arrived, p.lead)
+	}
+	if hasBoot {
+		b = appendInts(appendTexts(b, s.premature.boot), s.premature.bootedAt)
 	}
 	if s.summed != nil {
 		b = appendSummed(b, s.summed)
@@ -255,6 +260,9 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	}
 	if bits&(1<<16) != 0 {
 		s.premature = premature{spans: readSpans(r), arrived: r.Varint(), lead: r.Varint()}
+	}
+	if bits&(1<<30) != 0 {
+		s.premature.boot, s.premature.bootedAt, bits = string(r.Sized()), r.Varint(), bits&^(1<<30)
 	}
 	if bits&(1<<20) != 0 {
 		s.summed, bits = readSummed(r), bits&^(1<<20)

@@ -72,6 +72,12 @@ func TestGoldenRecords(t *testing.T) {
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
 		t.Errorf("the source with samples from ahead reads as %+v, %v", got, err)
 	}
+	booted := labelled
+	booted.premature.boot, booted.premature.bootedAt = "boot", 60_000
+	source = goldentest.Compare(t, "premature-source", "5", encodeSource(&booted))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &booted) {
+		t.Errorf("the source that knows how its clock was set reads as %+v, %v", got, err)
+	}
 	labelled.recalled, labelled.stranger, labelled.left, labelled.arrived = recalled{}, true, 900_000, 930_000
 	labelled.summed = &client.Summed{Labels: []string{"cpu"}, Mixed: []string{"job"}}
 	source = goldentest.Compare(t, "source", "4", encodeSource(&labelled))

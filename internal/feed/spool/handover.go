@@ -102,7 +102,7 @@ func (d *declarer) leavesDropped(source *Source, latest *client.Machine) bool {
 // mayAbandon tells whether a target's new profile would give up a metric that a stream may be about to take over. Until a
 // whole scrape has come under the present flags, a relay does not know whether this machine has that stream.
 func (d *declarer) mayAbandon(source *Source, latest *client.Machine) bool {
-	if d.cfg.OwnMachine || source.scrapedAt > d.opened.Add(source.step()/2).UnixMilli() {
+	if d.cfg.OwnMachine || source.scrapedAt > d.openedAt()+source.step().Milliseconds()/2 {
 		return false
 	}
 	for metric := range d.limits {

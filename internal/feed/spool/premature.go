@@ -21,19 +21,23 @@ type premature struct {
 	spans []model.Span
 	// arrived is when the first came, and lead the most by which any was too early, both by this machine's clock.
 	arrived, lead int64
-	// step is how far that clock had been set since the spool was opened, when those were last moved. It is not stored.
-	step int64
+	// boot and bootedAt are the kernel's, and tell how that clock was set.
+	boot     string
+	bootedAt int64
 }
 
-// follow moves what was noted by as much as this machine's clock has been set since, and returns the time.
+// follow moves what was noted by as much as this machine's clock has been set since, and returns the time. After a reboot
+// nothing shows that.
 func (p *premature) follow(s *Spool) (now int64) {
-	present := time.Now()
-	step := (present.Round(0).Sub(s.opened) - present.Sub(s.opened)).Milliseconds()
-	p.arrived, p.lead, p.step = p.arrived+step-p.step, p.lead-(step-p.step), step
-	return present.UnixMilli()
+	kernel := s.cfg.KernelClock.Read()
+	if step := kernel.BootedAt - p.bootedAt; p.boot != "" && p.boot == kernel.Boot {
+		p.arrived, p.lead = p.arrived+step, p.lead-step
+	}
+	p.boot, p.bootedAt = kernel.Boot, kernel.BootedAt
+	return time.Now().UnixMilli()
 }
 
-// FollowClock keeps what [Tx.RetractIfBefore] has noted true for the next start, which knows only the clock as it is set then.
+// FollowClock keeps what [Tx.RetractIfBefore] has noted true beyond a reboot, after which only the clock as it is set then is known.
 func (tx *Tx) FollowClock(s *Source) {
 	if len(s.premature.spans) > 0 {
 		s.premature.follow(tx.spool)

@@ -192,7 +192,7 @@ func (d *declarer) hasName(ctx context.Context, r *respelling) (bool, error) {
 	mayShare := slices.ContainsFunc(d.state.StandIns, func(in standIn) bool { return in.Local == source.local && d.knownEnd(in) == 0 })
 	d.mu.Unlock()
 	hasWon := source.savedEpoch != 0 && !slices.ContainsFunc(r.family, func(s Source) bool { return s.disputed != 0 || s.suspected })
-	switch wait := time.Until(time.UnixMilli(r.noted)) + source.step()*3/2; {
+	switch wait := time.Until(time.UnixMilli(r.noted-d.Correction())) + source.step()*3/2; {
 	case !mayShare || hasWon:
 		if r.isContested() {
 			r.from, r.noted = source.Next, d.now

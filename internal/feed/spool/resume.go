@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
@@ -58,7 +57,7 @@ func (d *declarer) planResumptions(asks []*ask) error {
 			}
 			// An agent's next scrape may come before the term does.
 			next := max(source.Next, source.firstSlotAfter(source.touched))
-			if byID[source.id] = a; change.Target != nil && d.cfg.OwnMachine && next < time.Now().Add(2*d.lead).UnixMilli() {
+			if byID[source.id] = a; change.Target != nil && d.cfg.OwnMachine && next < d.Spool.now()+2*d.lead.Milliseconds() {
 				d.offerResumption(a, source, next, source.target)
 			}
 			for _, seen := range source.seen {

@@ -129,7 +129,7 @@ func (s *Spool) noteScraped(source *Source, taken *Target, t int64) {
 // Ran says that a source's machine ran in some time, for which the caller has no reading.
 func (tx *Tx) Ran(s *Source, ran model.Span) {
 	tx.spool.noteRan(s, model.Span{From: s.Tick(ran.From), To: ran.To})
-	if ran.To > max(s.scrapedAt, tx.spool.opened.UnixMilli()) { // an earlier scrape may have been for another target
+	if ran.To > max(s.scrapedAt, tx.spool.openedAt()) { // an earlier scrape may have been for another target
 		tx.spool.noteScraped(s, s.target, ran.To-1)
 	}
 }
@@ -156,7 +156,7 @@ func (tx *Tx) Due(s *Source, t int64) {
 		tx.spool.redeclare(s)
 	}
 	if t > s.scrapedAt {
-		tx.spool.noteScraped(s, s.target, max(t, tx.spool.opened.UnixMilli()))
+		tx.spool.noteScraped(s, s.target, max(t, tx.spool.openedAt()))
 	}
 }
 

@@ -222,8 +222,9 @@ func (tx *Tx) crossChanges() {
 // dateFlags finds out since when the spool has had its site and labels. A relay may restart before it takes a sample under them, so
 // that is stored if they could change any machine.
 func (s *Spool) dateFlags() {
+	s.resumeCorrection()
 	sum := labelSum(map[string]string{s.cfg.Site: s.labelText})
-	if s.flagsSince = s.opened.UnixMilli(); sum == s.state.Flags {
+	if s.flagsSince = s.openedAt(); sum == s.state.Flags {
 		s.flagsSince = min(s.flagsSince, s.state.FlagsSince)
 	}
 	matters := s.labels != 0 || s.state.Flags != 0

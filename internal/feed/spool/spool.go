@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/kernelclock"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
@@ -47,6 +48,8 @@ type Config struct {
 	Hardware []string
 	Copyable bool
 	Replaces bool
+	// KernelClock, if set, shows when the clock is set, and whether a time service keeps it.
+	KernelClock kernelclock.Reader
 	// Board is the id of that machine's board, if it is known. Another shows another machine, whatever the Hardware.
 	Board string
 	// Unnamed, if set, is the machine that is made a tail for readings whose own machine cannot be declared.
@@ -119,6 +122,7 @@ type Spool struct {
 	// archiveTime is what the archive said when it was last asked, at askedAt.
 	archiveTime int64
 	askedAt     time.Time
+	compared    comparison
 	// suffix ends the name that was last made up because of a rival.
 	suffix string
 	// refusedSpares has the spare names that the archive has turned down, and when to try each again.

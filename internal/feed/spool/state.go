@@ -31,6 +31,8 @@ type state struct {
 	Flags      uint64      `json:"flags,omitzero,string"`
 	FlagsSince int64       `json:"flags_since,omitzero"`
 	Refused    toldRefused `json:"refused,omitzero"`
+	// Correction is that of the clock, while there is one.
+	Correction keptCorrection `json:"correction,omitzero"`
 	// ForbiddenSite is the spool's, while its token is known not to be for that.
 	ForbiddenSite string `json:"forbidden_site,omitempty"`
 }

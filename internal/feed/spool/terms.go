@@ -138,7 +138,7 @@ func (d *declarer) planTerms(needsOne func(*Source) bool) ([]*ask, error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.planned = time.Now()
+	d.planned = d.correctedTime()
 	families := d.families(func(machine string) bool { return inUse[machine] != nil })
 	for name, family := range families { // a spell that has begun meanwhile goes first, or its labels would come too late
 		if !d.returning[name] && d.hasSpell(family) {
@@ -186,7 +186,7 @@ func (d *declarer) hasSpell(family []Source) (has bool) {
 		source := d.sources[family[i].id]
 		if f := &source.applied; source.term != 0 && !source.isAside() && (f.site != d.cfg.Site || f.labels != d.labels) {
 			from := max(d.firstUnderFlags(source), newest.Next)
-			source.spells = []spell{{from, time.Now().UnixMilli(), description{d.cfg.Site, d.labelText, f.own}}}
+			source.spells = []spell{{from, d.Spool.now(), description{d.cfg.Site, d.labelText, f.own}}}
 			d.unsaved[source], d.unsettled[source], has = true, true, true
 			d.wake()
 		}

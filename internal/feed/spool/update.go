@@ -69,7 +69,7 @@ func (s *Spool) Remark(take func(*Tx)) error {
 
 func (s *Spool) update(take func(*Tx)) (err error) {
 	known, stored := s.nextSource, false
-	tx := &Tx{spool: s, began: time.Now(), before: map[*Source]Source{}}
+	tx := &Tx{spool: s, began: s.correctedTime(), before: map[*Source]Source{}}
 	defer func() { // also if take panics
 		s.noted = nil
 		if stored {

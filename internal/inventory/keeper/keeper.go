@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lacuna-archive/lacuna/internal/base/kernelclock"
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
@@ -107,6 +108,8 @@ type Config struct {
 	Now func() time.Time
 	// MachineUptime replaces the system's.
 	MachineUptime func() steady.Micros
+	// KernelClock, if set, tells whether a time service keeps the wall clock.
+	KernelClock kernelclock.Reader
 	// FS replaces the file system of the ledger and the identity.
 	FS vfs.FS
 	// Reserve, if set, lets Raft write on a full disk.
@@ -150,6 +153,7 @@ type Keeper struct {
 	leaving  atomic.Bool
 
 	clock     clock
+	sites     siteClocks
 	lease     lease
 	links     sync.Map // node → *link
 	refreshes sharedCall[*inventory.Snapshot]

@@ -23,6 +23,7 @@ const (
 	methodPush          = "inventory.push"
 	methodReport        = "inventory.report"
 	methodRequest       = "inventory.request"
+	methodSiteTime      = "inventory.sitetime"
 )
 
 func (k *Keeper) serve() {
@@ -36,6 +37,7 @@ func (k *Keeper) serve() {
 	k.peers.Handle(methodPull, k.givePull)
 	k.peers.Handle(methodPush, k.takePush)
 	k.peers.Receive(methodProgress, k.hearProgress)
+	k.peers.Receive(methodSiteTime, k.hearSiteTime)
 }
 
 func handle[In, Out any](k *Keeper, method string, answer func(context.Context, In) (Out, error)) {
