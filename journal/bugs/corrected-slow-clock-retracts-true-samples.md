@@ -14,3 +14,6 @@ Also `clock-set-while-relay-is-off-retracts-samples`, which is open.
 
 **What has no fix.** A clock that is set while the relay is stopped looks just like a longer stop, with a sender that was ahead. The tester's script has that form, and so does the open one.
 By reading, a step after a source's last delivery is missed too. I kept the doubt: without it the fast sender's figures are wrong and complete, and with it the samples are still stored.
+
+**Since mended within one boot.** The doubt is stored with the kernel's boot id, and with the time of that boot by the clock as it was set. The next start sees from those how far the clock has been set.
+The script only waited, which is now rightly taken for a long stop. `TestAClockThatIsSetWhileTheRelayIsStoppedCostsNoSample` replaces it and the test above. [A reboot still hides the step](../two-truths/clocks-without-a-witness.md).

@@ -37,3 +37,6 @@ The script that stays open has a slow sender, which no witness can tell from a s
 `TestOpenAnAgentsSteadilyFastClockShiftsItsReadings`. But the difference proves only that one of the two is wrong. I ran a real agent with a right clock and a period of 1 s, behind a proxy
 that gave the archive's time 3 s behind. Before, its 20 readings were a complete 8. With the change none counted, and the inventory changed 27 times in 28 s. So nodes that drift would cost
 every agent all its readings. I undid it. The agent still logs the difference.
+
+**The fourth attempt** has [a witness](../witnessed-time.md). `TestAnAgentWhoseClockIsWrongGoesByTheWitnessedTime` and `TestWhatAWrongClockStampedBeforeTheFirstLinkDoesNotCount` fail without it.
+[What stays](../two-truths/clocks-without-a-witness.md).
