@@ -267,7 +267,7 @@ func TestAFarEndIsRefusedOrCanBeDropped(t *testing.T) {
 	g.declare(g.admin, false, client.Machine{Name: "n1.ayr", Term: 2, End: &today})
 	g.expectYesterday(16, 16, 0)
 	a, err := g.admin.Query(t.Context(), client.Query{Metric: "jobs", Match: `{site="ayr"}`, From: g.yesterday, To: today + model.Day})
-	if must(t, err); !a.Complete {
+	if must(t, err); a.Missing != 0 {
 		t.Errorf("after its true end: %+v", a)
 	}
 }

@@ -37,7 +37,7 @@ func (a *Agent) awaitComparison(ctx context.Context) (began int64) {
 // stretch is the ticks since the clock was last set or corrected by a step.
 type stretch struct {
 	first int64
-	// bootTime is that of the last tick by the machine's own clock, and correction what was added to that clock.
+	// bootTime is when the machine booted, by its own clock at the last tick. correction is what was then added to that clock.
 	bootTime, correction int64
 }
 

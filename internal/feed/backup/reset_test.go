@@ -324,8 +324,8 @@ func TestAResetIsRepeatedAfterWhatAProducerHasWrittenBeforeTheDroppedFacts(t *te
 	}
 	for at, want := range map[int64]float64{r.start + 3000: 9, r.ahead: 10} {
 		a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", Match: `machine="epoch"`, From: at, To: at + 1000})
-		if check(t, err); !a.Complete || a.Series[0].Lower[0] != want {
-			t.Errorf("got %+v, want a complete %v", a, want)
+		if check(t, err); a.Missing != 0 || a.Series[0].Lower[0] != want {
+			t.Errorf("got %+v, want %v and no hole", a, want)
 		}
 	}
 }

@@ -115,7 +115,8 @@ func (s *Spool) correctClock(times wire.Times, asked, answered time.Time) {
 		s.redateFlags(step)
 	}
 	s.compared.correction.Store(next)
-	if s.state.Correction = (keptCorrection{}); wanted != 0 {
+	s.state.Correction = keptCorrection{}
+	if wanted != 0 {
 		s.state.Correction = keptCorrection{kernel.Boot, kernel.BootedAt, wanted}
 	}
 }

@@ -81,7 +81,8 @@ func (k *Keeper) noteSiteTime(told siteTime, isFirstHand bool) (_ steady.Micros,
 		k.sites.bySite[told.Site] = c
 	}
 	c.samples, c.heard = append(c.samples[max(0, len(c.samples)+1-siteSamples):], told.Time-k.uptime()), time.Now()
-	if isDue = isFirstHand && time.Since(c.told) >= tellSiteEvery; isDue {
+	isDue = isFirstHand && time.Since(c.told) >= tellSiteEvery
+	if isDue {
 		c.told = time.Now()
 	}
 	return c.median() + k.uptime(), isDue
