@@ -21,5 +21,7 @@ The next 500 machines passed. An old test then showed that two machines from bac
 
 **Kept.** Declarations that would double a history are still refused. During an upgrade that is the only guard, and a refusal with its mend is kinder than a silent tail.
 
-**Limits.** A machine that was copied under a name of the user's choice, or as `NAME@SITE` in only one archive, is another machine. A split of an earlier version whose machine took no term is not known as one.
+**`NAME@SITE`** is also the name of a second machine that really shares a name at one site, so questions cannot settle it. A restore that would put it beside `NAME` asks first (`backup/sitenames.go`).
+
+**Limits.** A machine that was copied under a name of the user's choice is another machine. A split of an earlier version whose machine took no term is not known as one.
 Where the senior is only a hole, the junior's readings stay hidden until the senior is voided there.

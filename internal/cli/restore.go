@@ -297,7 +297,7 @@ func mendOf(err error) string {
 		if len(some) == 0 {
 			continue
 		}
-		fmt.Fprintf(&mend, "%s. '*' stands for all of them\n", remedy)
+		fmt.Fprintf(&mend, "%s\n", remedy)
 		for _, c := range some[:min(len(some), namedClashes)] {
 			fmt.Fprintf(&mend, "  %s: %s\n", printable(c.Name), c.Reason)
 		}
@@ -317,13 +317,17 @@ func mendOfCut(cut *backup.CutError) string {
 		"so otherwise start a new cluster. To do without those days, add --skip-expired"
 }
 
+const orAll = ". '*' stands for all of them"
+
 var clashMends = [...]string{
 	backup.Namesake: "add --one-machine NAME for each that is the same machine, as when its agent has declared it again, " +
-		"and --two-machines NAME for each that is another",
+		"and --two-machines NAME for each that is another" + orAll,
 	backup.Overtaken: "producers have written past terms that the archive lacks. Start a new cluster, and give all the files to one " +
-		"lacuna restore. Or add --one-machine NAME: such a term may then become NAME@START, and its time be retracted under NAME",
+		"lacuna restore. Or add --one-machine NAME: such a term may then become NAME@START, and its time be retracted under NAME" + orAll,
+	backup.SecondName: "if these are one machine, void the archive's in that time, with lacuna machines void NAME --from TIME --to TIME, and restore again. " +
+		"If they are two, add --two-machines with each name below, for which '*' does not stand",
 	backup.Reset: "see what each has in that time, with lacuna readings. If false readings still lie ahead, run lacuna machines reset NAME " +
-		"first. Otherwise add --drop-readings NAME if an older backup has brought them, or --keep-readings NAME if its producer has written them",
+		"first. Otherwise add --drop-readings NAME if an older backup has brought them, or --keep-readings NAME if its producer has written them" + orAll,
 }
 
 // keepsLessThanAsked tells whether a cluster's oldest day is later than its retention would have it.

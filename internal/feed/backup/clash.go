@@ -31,6 +31,9 @@ const (
 	Overtaken
 	// Reset has readings in the time of a reset that the backup brings. It needs [Options.DropReadings] or [Options.KeepReadings].
 	Reset
+	// SecondName is a NAME@SITE that shares some time with a NAME at that site, and only one of them is the backup's. It needs
+	// [Options.TwoMachines] by that name, or a void of the archive's.
+	SecondName
 )
 
 // Clash is a machine of the backup that does not fit the archive's.
@@ -66,7 +69,7 @@ func (o Options) check() error {
 // settleClashes refuses a restore that has not been told enough. Known has the machines that a backup has brought to the archive.
 func (r *restorer) settleClashes(ctx context.Context, known, others []terms) error {
 	for _, name := range slices.Concat(r.OneMachine, r.TwoMachines, r.DropReadings, r.KeepReadings) {
-		if name != EveryClash && r.target.machines[name] == nil {
+		if name != EveryClash && r.target.machines[name] == nil && !r.isSiteName(name) {
 			return fmt.Errorf("nothing is restored, since the archive has no machine %q with which one could clash: check the name", name)
 		}
 	}
@@ -75,10 +78,14 @@ func (r *restorer) settleClashes(ctx context.Context, known, others []terms) err
 		return err
 	}
 	more, err := r.findOvertaken(ctx, known)
-	if untold = append(untold, more...); err == nil && untold != nil {
+	if err != nil {
+		return err
+	}
+	untold = slices.Concat(untold, more, r.findSecondNames(others))
+	if untold != nil {
 		return &ClashError{untold}
 	}
-	return err
+	return nil
 }
 
 // settleNamesakes decides which machines are one with their namesakes, and returns the clashes of which it has not been told.

@@ -17,20 +17,6 @@ import (
 // or other labels than its term is set apart: it becomes the machine NAME@TIME, which begins and ends with that time.
 // Where two names have a source for the same thing, the copy writes to neither.
 
-// voidedIn returns the time in which a stream of some terms does not count.
-func voidedIn(terms []client.Machine, stream string) (spans []model.Span) {
-	var list wire.CorrectionList
-	for _, term := range terms {
-		list.Corrections = append(list.Corrections, term.Corrections...)
-	}
-	for _, void := range list.Standing() {
-		if void.By == "" && wire.Covers(void.Metric, stream) {
-			spans = append(spans, model.Span{From: void.From, To: void.To})
-		}
-	}
-	return model.Union(spans, math.MaxInt)
-}
-
 // listedParts returns those that an earlier copy has set apart. One is the name that the machine had while its own was another site's.
 func (j *job) listedParts(m *machine) (parts []*machine) {
 	for _, terms := range m.namesakes {
@@ -41,7 +27,7 @@ func (j *job) listedParts(m *machine) (parts []*machine) {
 		} else if terms[0].Labels[wire.HistoryOf] != m.name || terms[0].Since == nil {
 			continue
 		}
-		if len(model.Subtract([]model.Span{part.span}, voidedIn(terms, ""))) > 0 {
+		if len(model.Subtract([]model.Span{part.span}, listings.VoidedIn(terms, ""))) > 0 {
 			parts = append(parts, part)
 		}
 	}
@@ -69,7 +55,7 @@ func (j *job) misfits(m *machine) (spans []model.Span) {
 
 // setApart gives a listed machine its parts, and takes the time before its own sources out of its outlets.
 func (j *job) setApart(ctx context.Context, m *machine) error {
-	if len(model.Subtract([]model.Span{{To: model.MaxTime}}, voidedIn(m.listed, ""))) == 0 { // none of it is to count
+	if len(model.Subtract([]model.Span{{To: model.MaxTime}}, listings.VoidedIn(m.listed, ""))) == 0 { // none of it is to count
 		return nil
 	}
 	began := int64(model.MaxTime)
@@ -248,7 +234,7 @@ func (j *job) countedIn(o *outlet, terms []client.Machine) (spans []model.Span) 
 		if !rival.waits.Empty() {
 			span.From = min(span.From, rival.waits.From)
 		}
-		spans = append(spans, model.Subtract([]model.Span{span}, voidedIn(terms, rival.name))...)
+		spans = append(spans, model.Subtract([]model.Span{span}, listings.VoidedIn(terms, rival.name))...)
 	}
 	return spans
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -24,7 +25,7 @@ func (j *job) checkNotMoved(ctx context.Context, m *machine) error {
 	for _, o := range m.wanted {
 		kin := j.rivals(o.of(m), m.elsewhere) // one in another job is another machine's
 		for i := 0; i < len(kin) && o.report == ""; i++ {
-			voided := voidedIn(m.elsewhere, kin[i].name)
+			voided := listings.VoidedIn(m.elsewhere, kin[i].name)
 			err := j.compare(ctx, o, kin[i], func(c comparison) {
 				if containsTime(voided, c.time) {
 					return

@@ -201,7 +201,7 @@ func (w *window) auditSaved(ctx context.Context, o *outlet, eventsIn map[*home][
 
 // auditedTimes returns those of a source's saved scrapes that count. One that ends may close with an empty scrape.
 func (w *window) auditedTimes(o *outlet, h *home) (times []int64) {
-	exempt := voidedIn(o.machine.declared, h.name)
+	exempt := listings.VoidedIn(o.machine.declared, h.name)
 	if h.End != nil {
 		exempt = append(exempt, model.Span{From: h.span.To - int64(h.Period), To: h.span.To})
 	}

@@ -243,7 +243,7 @@ func (j *job) addStandIns(m *machine, lacks []lack) {
 		isTaken := func(name string) bool {
 			listed := m.namesake(name)
 			return slices.ContainsFunc(m.parts, func(part *machine) bool { return part.name == name }) ||
-				listed != nil && (!maps.Equal(listed[0].Labels, labels) || listed[0].End != nil || len(voidedIn(listed, "")) > 0)
+				listed != nil && (!maps.Equal(listed[0].Labels, labels) || listed[0].End != nil || len(listings.VoidedIn(listed, "")) > 0)
 		}
 		for n := 2; isTaken(standIn.name); n++ {
 			standIn.name = fmt.Sprintf("%s@left-out-%d", m.name, n)
