@@ -43,6 +43,15 @@ func (c *Client) Reverse(ctx context.Context, r Reversal) (*CorrectionList, erro
 	return c.correctionList(ctx, http.MethodPost, "/v1/corrections/reverse", nil, r)
 }
 
+// TakeIn is [wire.TakeIn].
+type TakeIn = wire.TakeIn
+
+// TakeIn has the whole readings count that producers have set aside for some machines, and returns an entry for each new stretch.
+// A write token does so only as far back as it may date its sites' past.
+func (c *Client) TakeIn(ctx context.Context, t TakeIn) (*CorrectionList, error) {
+	return c.correctionList(ctx, http.MethodPost, "/v1/corrections/take-in", nil, t)
+}
+
 func (c *Client) correctionList(ctx context.Context, method, path string, params url.Values, body any) (*CorrectionList, error) {
 	var list CorrectionList
 	if err := c.callJSON(ctx, &request{method: method, target: withParams(path, params)}, body, &list); err != nil {

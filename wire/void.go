@@ -81,15 +81,17 @@ func NewCorrectionID() string {
 
 // IsCorrectionID tells whether a text is 16 hexadecimal digits, in lower case.
 func IsCorrectionID(id string) bool {
-	return len(id) == correctionIDLength && strings.Trim(id, "0123456789abcdef") == ""
+	return len(id) == correctionIDLength && isHexadecimal(id)
 }
 
 // ReplacementPrefix, and then 16 hexadecimal digits, names a stream that counts only where a void has it as [Correction.By].
+// With a slash and a metric after that, it names a [Substitute].
 const ReplacementPrefix = "replacement/"
 
 // IsReplacement tells whether a stream has such a name.
 func IsReplacement(metric string) bool {
 	id, has := strings.CutPrefix(metric, ReplacementPrefix)
+	id, _, _ = strings.Cut(id, "/")
 	return has && IsCorrectionID(id)
 }
 
@@ -146,8 +148,11 @@ func AddedTo(name string) string {
 	return ""
 }
 
-// SeriesOf returns the name of the target whose series a named one has: its own, unless it is an addition or an uncounted tail.
+// SeriesOf returns the name of the target whose series a named one has: its own, unless it is an addition, a substitute or an uncounted tail.
 func SeriesOf(name string) string {
+	if named, is := ParseSubstitute(name); is && IsTarget(name) {
+		return named.For
+	}
 	if target := AddedTo(name); target != "" && !strings.Contains(name[len(target)+1:], "/") {
 		return target
 	}

@@ -125,6 +125,7 @@ func (s *server) routes() map[string]methods {
 
 		"/v1/corrections":         {get: {anyToken, s.joined(s.listCorrections)}},
 		"/v1/corrections/void":    {post: {admin, s.joined(s.void)}},
+		"/v1/corrections/take-in": {post: {writer, s.joined(s.takeIn)}},
 		"/v1/corrections/reverse": {post: {admin, s.joined(s.reverse)}},
 
 		"/v1/retention":      {post: {admin, s.joined(ticketed(s.setRetention))}},

@@ -116,6 +116,8 @@ func decodeJSON(text []byte, into any) error {
 func (s *server) mayDeclare(r *http.Request, d *wire.Declaration) error {
 	switch {
 	case !d.Backdate:
+	case !callerOf(r).IsAdmin() && takesIn(d):
+		return forbidden(`a correction of the kind "taken_in" needs an administrator's token; use POST /v1/corrections/take-in`)
 	case !callerOf(r).IsAdmin():
 		return s.Keeper.Current().CheckWriterMayBackdate(d)
 	case !s.Tokens:

@@ -651,6 +651,27 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/CorrectionList"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/corrections/take-in:
+    post:
+      operationId: takeIn
+      summary: Have the whole readings count that agents and relays have set aside, where they fill holes (writers, as far back as they may date)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                match: {type: string, description: Only these machines.}
+                preview: {type: boolean, description: Change nothing.}
+      responses:
+        "200":
+          description: An entry for each stretch that is new. The request is safe to repeat.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CorrectionList"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/ticket:
     get:
       operationId: ticket
@@ -1004,7 +1025,7 @@ components:
       required: [kind, metric, from, to]
       properties:
         id: {type: string, description: "A void has one on all its machines, and its reversal has the same."}
-        kind: {type: string, enum: [retracted, unfounded, given_up, doubted, reset, take_back, void, reversal, late]}
+        kind: {type: string, enum: [retracted, unfounded, given_up, doubted, reset, take_back, void, reversal, late, taken_in]}
         of: {type: string, enum: [retracted, given_up, doubted, figures], description: The kind that a take-back cancels.}
         machine: {type: string, description: "In an answer, the first of those that it touches."}
         machines: {type: integer, description: "In an answer, how many it touches."}

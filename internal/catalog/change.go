@@ -129,6 +129,7 @@ func (s *Catalog) putMetrics(names []string, dropped []uint32) {
 			s.metricIDs[name], s.keptMetrics = uint32(i+1), append(s.keptMetrics, name)
 		}
 	}
+	s.hasReplacements = slices.ContainsFunc(s.keptMetrics, wire.IsReplacement)
 }
 
 func (s *Catalog) addSlices(plans []SlicePlan) {

@@ -80,7 +80,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 		return nil, err
 	}
 	spans := len(e.added)
-	if err := e.addVoids(); err != nil {
+	if err := firstError(e.addVoids(), e.addTakeIns()); err != nil {
 		return nil, err
 	}
 	e.splitOldVoids(nil)
@@ -166,7 +166,7 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	m, id, in := e.edit(at), e.metricID(metric), e.in.Streams[metric]
 	source, exists := m.Source(id)
 	allTail := e.isAllTail(id, in)
-	if allTail || changesNoAnswer(source.Stream, in) {
+	if allTail || changesNoAnswer(metric, source.Stream, in) {
 		defer func(backdate, amends bool) { e.backdate, e.amends = backdate, amends }(e.backdate, e.amends)
 		e.backdate, e.amends = true, true
 	}

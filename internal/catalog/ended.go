@@ -106,5 +106,5 @@ func (s *Catalog) HeldInto(source *Source) (span model.Span, earlier []Source, k
 	}
 	// Terms before the first that is kept have ended by the horizon, unless they are yet to be restored.
 	absent := terms[0].Term() > 1 && span.From < terms[0].Since && source.Origin() >= s.Horizon
-	return span, earlier, span.From >= s.HorizonOf(source.Metric) && !absent
+	return span, earlier, span.From >= s.HorizonOf(source.Metric) && !absent && !s.isAtTakeIn(source)
 }

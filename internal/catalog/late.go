@@ -33,7 +33,7 @@ func (d *Draft) lateSources(terms []*Machine) (late []lateness) {
 		}
 		for i := 0; i < len(m.Streams) && m != before; i++ {
 			s := Source{Machine: m, Stream: &m.Streams[i]}
-			if s.Target != nil && s.Target.Aside {
+			if s.Target != nil && s.Target.Aside || s.Target == nil && wire.IsSubstitute(d.metricName(s.Metric)) {
 				continue
 			}
 			l := lateness{Source: s, described: s.life().Intersect(past), opened: s.admittedLife().Intersect(past)}

@@ -17,6 +17,8 @@ type Target struct {
 	Quota   int      // 0 for the default
 	LeftOut []string // sorted
 	Broken  []Breach // sorted by metric
+
+	yieldsTo []*Target // those that answer in its place, in a part that only [Catalog.Counted] has
 }
 
 // Breach is the broken limits of a metric, or of every metric if that is empty.
@@ -33,7 +35,11 @@ func (t *Target) Limits(metric string) (scrape.Limits, bool) {
 
 // answersFor tells whether questions count its series of a metric that its profile allows.
 func (t *Target) answersFor(metric string) bool {
-	return !t.Aside && metric != scrape.FailedMetric && !slices.Contains(t.LeftOut, metric)
+	answers := func(other *Target) bool {
+		_, has := other.Limits(metric)
+		return has
+	}
+	return !t.Aside && metric != scrape.FailedMetric && !slices.Contains(t.LeftOut, metric) && !slices.ContainsFunc(t.yieldsTo, answers)
 }
 
 // Breach returns the broken limits of a metric.

@@ -42,7 +42,17 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 		return isStandIn(m) || mayBeDouble(m) && !choosesDouble(matchers, m.Name)
 	})
 	admitted := listings.Admissions(listing.Machines)
-	if len(admitted) == 0 {
+	takenIn, err := takeIn(ctx, archive, listing.Machines, client.TakeIn{Match: c.Match, Preview: !c.Yes})
+	if err := cmp.Or(err, writeTakenIn(console.Out, takenIn, c.Yes)); err != nil {
+		return err
+	}
+	switch {
+	case len(admitted) > 0:
+	case len(takenIn) > 0 && c.Yes:
+		return nil
+	case len(takenIn) > 0:
+		return usageError(errors.New("nothing is changed yet: add --yes to go ahead"))
+	default:
 		_, err := fmt.Fprintln(console.Out, "Nothing to admit: no selected machine has readings that wait.")
 		return err
 	}
@@ -196,6 +206,9 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 	if len(waiting) > 0 {
 		fmt.Fprintf(out, "Readings of %s WAIT in spools, from before their declaration: see lacuna machines admit.\n",
 			plural(len(latestTerms(waiting)), "machine"))
+	}
+	if aside, _ := takeIn(ctx, archive, listing.Machines, client.TakeIn{Preview: true}); len(aside) > 0 { // a reader's token is refused
+		fmt.Fprintf(out, "Whole readings of %q, and perhaps of others, are SET ASIDE, and could count: see lacuna machines admit.\n", aside[0].Machine)
 	}
 	if len(renamed) > 0 {
 		fmt.Fprintf(out, "%s had a NAME IN USE and took another, as %q did: see lacuna machines --match '{%s!=\"\"}'.\n",

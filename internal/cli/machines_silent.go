@@ -108,7 +108,7 @@ func isExpected(stream client.Stream, at int64) bool {
 // isChosen tells whether a --metric, which may be empty, covers a stream. A target that is set aside has no pace, and is
 // mostly silent, so it must be named.
 func isChosen(metric, name string, stream client.Stream) bool {
-	return metric == name || metric == "" && (stream.Target == nil || !stream.Target.Aside)
+	return metric == name || metric == "" && (stream.Target == nil || !stream.Target.Aside) && !wire.IsSubstitute(name)
 }
 
 func writeSilent(out io.Writer, format string, silent []silence, now int64) error {

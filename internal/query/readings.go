@@ -68,6 +68,12 @@ func (e *Service) Readings(
 	return e.readings(ctx, s, &readingsStream{asker: asker, awaited: true, each: each})
 }
 
+// StoredReadings is Readings as a producer asks for them: of a stream or a target, and with no heed to voids.
+func (e *Service) StoredReadings(ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error) error {
+	_, err := e.readings(takingTargets(tolerating(ForProducer(AsStored(ctx)), copyDoubt)), s, &readingsStream{asker: asker, each: each})
+	return err
+}
+
 // readings runs a copy of a stream on each plan.
 func (e *Service) readings(ctx context.Context, s wire.Selection, like *readingsStream) (*wire.Readings, error) {
 	if err := checkRange(s); err != nil {

@@ -61,6 +61,7 @@ func (s *Spool) retractUnderName(source *Source, wrong ...model.Span) {
 		spans = append(spans, span.Whole(int64(source.Period)))
 	}
 	source.retracted = model.Union(spans, wire.MaxRetracted)
+	s.retractSubstitutes(source, wrong...)
 	s.redeclare(source)
 }
 

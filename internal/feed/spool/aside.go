@@ -11,14 +11,14 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Samples that cannot count are not dropped. They go, with all their labels, to a target that no question matches: see [wire.AsideOf].
+// Samples that cannot count, even in a substitute, are not dropped. They go, with all their labels, to a target that no question matches: see [wire.AsideOf].
 
 // asideAtOnce is so many samples as always fit one scrape.
 const asideAtOnce = scrape.MaxListBytes / (scrape.MaxSeriesBytes + 1)
 
 var asideTarget = newTarget(wire.AsideTarget())
 
-func (s *Source) isAside() bool { return s.target != nil && s.target.Aside }
+func (s *Source) isAside() bool { return s.target != nil && s.target.Aside || s.isSubstitute() }
 
 // SetAside keeps some samples of a source, which need not exist, for /v1/readings alone. Those that lack some labels get them.
 func (tx *Tx) SetAside(machine, metric string, t int64, labels map[string]string, samples []scrape.Sample) {
@@ -68,11 +68,15 @@ func (s *Spool) setAside(source *Source, t int64, labels map[string]string, samp
 func (d *declarer) addAside(wanted entries, source *Source) (added bool) {
 	terms, stream := d.known[source.Machine], d.newStream(source)
 	stream.History = new(max(source.first, d.expired))
+	from := *stream.History
+	if source.isSubstitute() {
+		from, stream.Start = max(from, source.Epoch), stream.History
+	}
 	if len(livesOf(terms, source.Metric)) > 0 {
 		stream.Start = nil
 	}
 	for i := range terms {
-		if _, has := terms[i].Streams[source.Metric]; !has && timeOf(&terms[i]).To > *stream.History {
+		if _, has := terms[i].Streams[source.Metric]; !has && timeOf(&terms[i]).To > from {
 			wanted.of(source.Machine, terms[i].Term).Streams[source.Metric] = stream
 			stream.Start, added = nil, true
 		}
@@ -118,6 +122,12 @@ func firstScrape(samples []scrape.Sample) (_ scrape.Scrape, rest []scrape.Sample
 
 // setEntryAside returns the entries that take the place of one, whose list has been read.
 func (s *Spool) setEntryAside(source *Source, e entry) []entry {
+	if moved, ok := s.substitute(source, e); ok {
+		return []entry{moved}
+	}
+	if e.isInquiry() { // it may have more of a reading that has passed for whole
+		s.retractSubstitutes(source, source.slotAt(e.time))
+	}
 	if e.scrape != nil {
 		return s.setAside(source, e.time, e.scrape.list.target.Labels, e.scrape.samples())
 	}

@@ -64,6 +64,9 @@ func (s *Spool) auditKept(ctx context.Context, archive *client.Client) error {
 			})
 		}
 		s.mu.Lock()
+		if a.whole || a.saved > 0 {
+			s.doubtTakeIns()
+		}
 		plan := &s.audits
 		switch spread := 0.5 + rand.Float64(); {
 		case plan.urgent: // there has been another sign meanwhile
@@ -464,14 +467,13 @@ func (a *audit) fits(f *keptFact) bool {
 	defer a.mu.Unlock()
 	if source := a.sources[f.source]; source != nil {
 		err := a.update(func(tx *Tx) {
+			tx.touch(source)
 			if source.displacedAt(f.time) != nil && source.misfits(f.entry) {
-				tx.touch(source)
-				tx.touch(a.asideOf(source))
 				tx.entries = append(tx.entries, a.refit(source, f.entry)...)
 				return
 			}
 			a.noteUnsaved(source, f.entry)
-			tx.SetAside(source.local, source.name().metric, f.time, f.scrape.list.target.Labels, f.scrape.samples())
+			tx.entries = append(tx.entries, a.setEntryAside(source, f.entry)...)
 		})
 		a.found = a.found || err != nil
 	}

@@ -258,6 +258,7 @@ func (d *declarer) adopt(source *Source) {
 	}
 	lives := livesOf(d.known[source.Machine], source.Metric)
 	source.ceded = source.cededIn(d.known[source.Machine])
+	source.neverBegins = len(lives) == 0 && source.awaitsHandover() && d.isDropped(source)
 	if _, isCopied := d.sighted[source.id]; isCopied {
 		d.notePlace(source)
 	}

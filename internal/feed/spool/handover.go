@@ -26,7 +26,7 @@ type handover struct {
 // cededIn returns the time from when a target answers for a plain source's metric until its stream does.
 func (s *Source) cededIn(terms []client.Machine) (ceded []model.Span) {
 	open := false
-	for i := 0; i < len(terms) && s.target == nil; i++ {
+	for i := 0; i < len(terms) && s.target == nil && !s.isAside(); i++ {
 		own, has := terms[i].Streams[s.Metric]
 		since := *cmp.Or(terms[i].Since, new(int64))
 		if has && open {
@@ -52,7 +52,7 @@ func (s *Source) awaitsHandover() bool {
 
 // isCeded tells whether an entry lies where a target answers for its metric, for good.
 func (s *Source) isCeded(e entry) bool {
-	return s.Start != 0 && s.heldFrom == 0 &&
+	return (s.Start != 0 || s.neverBegins) && s.heldFrom == 0 && !s.awaitsSpell(e) && (!e.isInquiry() || s.waiting == s.inquiring) &&
 		slices.ContainsFunc(s.ceded, func(in model.Span) bool { return in.From <= e.last() && e.last() < in.To })
 }
 
@@ -74,7 +74,7 @@ func (d *declarer) takesOver(source *Source) bool {
 // isDropped tells whether the spool has fed a plain stream, which its caller no longer has.
 func (d *declarer) isDropped(source *Source) bool {
 	_, wanted := d.limits[source.Metric]
-	return source.target == nil && source.wantedPeriod == 0 && !wanted
+	return source.target == nil && source.wantedPeriod == 0 && !wanted && !source.isAside()
 }
 
 // needsTermFor tells whether a target that is in use differs from the listed one, leaves out a metric that it should not,

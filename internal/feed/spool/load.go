@@ -44,6 +44,7 @@ func (s *Spool) load() error {
 	s.reached, s.mayRefill = s.latest, s.state.Setbacks > 0
 	isUndated := s.state.Flags == 0
 	s.dateFlags()
+	s.dateStreams()
 	s.noteUnknownArchive()
 	if err := s.saveLostTerms(); err != nil { // the next listing tells whether any are still lost
 		s.linkTrouble(err)

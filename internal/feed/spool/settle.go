@@ -181,7 +181,7 @@ func (s *Spool) change(copies []Source, alter func(*Source)) {
 		freed = freed || source.Start != old.Start || source.undecided != old.undecided ||
 			source.heldFrom != old.heldFrom || !slices.Equal(source.between, old.between) ||
 			source.quickened != old.quickened || source.refused != old.refused || source.awaitsTermFrom != old.awaitsTermFrom ||
-			len(source.overQuota) != len(old.overQuota) || !slices.Equal(source.ceded, old.ceded)
+			len(source.overQuota) != len(old.overQuota) || !slices.Equal(source.ceded, old.ceded) || source.neverBegins != old.neverBegins
 	}
 	if err := s.commit(nil, nil); err != nil {
 		s.linkTrouble(errors.Join(err, s.breakStamp()))

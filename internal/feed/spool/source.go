@@ -173,6 +173,8 @@ type Source struct {
 	unwanted []span
 	// ceded is the time in which a target answers for its metric; see handover.go.
 	ceded []model.Span
+	// neverBegins says that the caller has dropped the stream before it could take over, so that it is never declared.
+	neverBegins bool
 	// scrapedAt is the time of the latest scrape that this process has numbered, and scrapedFor the sum of the last one's target.
 	scrapedAt  int64
 	scrapedFor uint64
@@ -187,6 +189,8 @@ type Source struct {
 	keptOverQuota bool
 	// displaced is that of its machine; see [Spool.displaced].
 	displaced []*displacement
+	// awaitsTakeIn says that readings have been saved since the archive was last asked to take the source in, if it is a substitute.
+	awaitsTakeIn bool
 	// confirmAt is the earliest time at which to compare ran with the listing again.
 	confirmAt time.Time
 	// quickened holds all entries, until the archive has the shorter interval, or the summed labels.

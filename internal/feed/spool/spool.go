@@ -91,6 +91,9 @@ type Spool struct {
 	maxSources int
 	// byName finds the sources that are being numbered, by the caller's names for them.
 	byName map[name]*Source
+	// substitutes has the sources that are such, and takesSubstitutes says that the archive knows what to do with them.
+	substitutes      map[*Source]bool
+	takesSubstitutes bool
 	// renamed holds the archive's name for each machine whose own was in use.
 	renamed map[string]string
 	// labels is the checksum of the caller's, labelText their [ownFlag], and measured has the metrics whose greatest value is no flag.
@@ -226,6 +229,7 @@ func Open(cfg Config) (*Spool, error) {
 		changes:         map[string]change{},
 		unsavedListings: map[recordlog.Key][]byte{},
 		refusedSpares:   map[string]time.Time{},
+		substitutes:     map[*Source]bool{},
 		lists:           map[uint64]*listUse{},
 		lostTerms:       map[string][]client.Machine{},
 		displaced:       map[string][]*displacement{},
@@ -268,7 +272,9 @@ func (s *Spool) register(source *Source) {
 	if source.successor != 0 {
 		return
 	}
-	s.byName[source.name()] = source
+	if s.byName[source.name()] = source; source.isSubstitute() {
+		s.substitutes[source] = true
+	}
 	if source.Machine != source.local && !source.double {
 		s.renamed[source.local] = source.Machine
 	}
@@ -278,6 +284,7 @@ func (s *Spool) unregister(source *Source) {
 	delete(s.sources, source.id)
 	delete(s.unsettled, source)
 	delete(s.unsaved, source)
+	delete(s.substitutes, source)
 	if s.byName[source.name()] == source {
 		delete(s.byName, source.name())
 	}

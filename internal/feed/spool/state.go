@@ -27,6 +27,8 @@ type state struct {
 	Doubted  doubt `json:"doubted,omitzero"`
 	// Redeclared is the archive's time when a machine was last found to be declared otherwise; see redeclared.go.
 	Redeclared int64 `json:"redeclared,omitzero"`
+	// Unwanted has, by metric, the time in which the caller did not have a stream that the spool has fed.
+	Unwanted map[string][]client.Span `json:"unwanted,omitempty"`
 	// Flags is a checksum of the site and the labels, which it has had since FlagsSince.
 	Flags      uint64      `json:"flags,omitzero,string"`
 	FlagsSince int64       `json:"flags_since,omitzero"`

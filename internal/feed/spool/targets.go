@@ -191,21 +191,27 @@ func (t *Target) countsIn(listed *client.Target) bool {
 	return len(listings.Beyond(listed, &t.Target)) == 0
 }
 
-// refit returns what takes the place of such an entry: as much as counts in its term, and the rest set aside.
+// refit returns what takes the place of such an entry: as much as counts in its term, and the whole in a substitute, or else the rest set aside.
 func (s *Spool) refit(source *Source, e entry) []entry {
 	declared, _ := source.declaredAt(e.time)
 	taken, samples := e.scrape.list.target, e.scrape.samples()
 	if source.displacedAt(e.time) != nil && len(labelsBeyond(declared.Labels, taken.Labels)) == 0 {
 		taken, samples = NewTarget(declared.Labels, taken.Profile), withLabels(samples, labelsBeyond(taken.Labels, declared.Labels))
 	}
+	moved, isMoved := s.substitute(source, e)
 	if !taken.countsIn(declared) {
 		s.noteDropped(source, e)
-		s.unsaved[source] = true
+		if s.unsaved[source] = true; isMoved {
+			return []entry{moved}
+		}
 		return s.setAside(source, e.time, taken.Labels, samples)
 	}
 	allowed, rest := partition(samples, listings.Allows(declared.Profile...))
 	trimmed, _ := scrape.New(allowed...) // they are part of one
 	e.value, e.scrape = trimmed.Digest(), source.pack(newTarget(declared), trimmed)
+	if isMoved {
+		return []entry{moved, e}
+	}
 	return append(s.setAside(source, e.time, taken.Labels, rest), e)
 }
 

@@ -33,6 +33,9 @@ func (s *Spool) endLoan(l *loan, result client.WriteResult) {
 			continue
 		}
 		source := s.sources[saved[0].source]
+		if source != nil {
+			source.awaitsTakeIn = true
+		}
 		if source == nil || source.displacedAt(saved[0].last()) != nil {
 			continue
 		}
@@ -148,7 +151,7 @@ func (s *Spool) handleRefusal(
 		l.keep(entries)
 		s.holdOverQuota(source, first, refusal)
 		return nil
-	case refusal.Code == client.CodeConflict && source.isAside():
+	case refusal.Code == client.CodeConflict && source.isAside() && !source.isSubstitute():
 		source.moveOn(entries)
 		l.keep(entries)
 		return []*Source{source}

@@ -523,6 +523,10 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 	if err != nil {
 		return err
 	}
+	takenIn, err := f.readSubstitutes(ctx, listing, aside)
+	if err != nil {
+		return err
+	}
 	terms := termsByName(listing)
 	for _, m := range f.machines {
 		if m.clone == m || len(terms[m.name]) == 0 && !m.known && f.feeder(m.name).isOff() {
@@ -545,7 +549,7 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 		} else if s.metric == queue && found[target] != nil { // its flags may name it both ways
 			asSeries = slices.DeleteFunc(found[target].timesWith(queue), func(t int64) bool { return !hasQueueAsSeries(termAt(terms[s.machine.name], t)) })
 		}
-		if err := cmp.Or(s.checkProfiles(h, terms), s.checkWhole(h, asSeries, setAside, terms[s.machine.name], until)); err != nil {
+		if err := cmp.Or(s.checkProfiles(h, terms), s.checkWhole(h, slices.Concat(asSeries, takenIn[s]), setAside, terms[s.machine.name], until)); err != nil {
 			return err
 		}
 	}
@@ -593,7 +597,7 @@ func (m *machine) excuseSeams(terms []client.Machine) {
 	}
 }
 
-// checkWhole takes the times at which the archive has its readings as series, and those at which it has set them aside.
+// checkWhole takes the times at which the archive has its readings as series or in substitutes, and those at which it has set them aside.
 func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Machine, until int64) error {
 	uncounted := map[string][]int64{} // by promise
 	for _, t := range s.takenSoFar() {
@@ -614,10 +618,8 @@ func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Mac
 		}
 		switch {
 		case t >= until || t < s.begun.Load() || stored || slices.ContainsFunc(asSeries, isNear) || s.excused(lost, stepOf(t)):
-		case slices.ContainsFunc(aside, isNear) && s.machine.awaitedHandover(terms, t):
-			uncounted[wholeHandover] = append(uncounted[wholeHandover], t)
 		case slices.ContainsFunc(aside, isNear):
-			uncounted[allCount] = append(uncounted[allCount], t)
+			return breaks(allCount, "%v has one of %s that counts in no answer", s, clock(t))
 		default:
 			return breaks(exactlyTheLost, "%v lacks the reading of %s; its holes are %v", s, clock(t), spellAll(h.holes))
 		}

@@ -43,11 +43,11 @@ func TestOpenFailuresStillShow(t *testing.T) {
 
 var strict = flag.Bool("strict", false, "fail the seeds that meet an open bug too")
 
-// Each of these promises has one cause, and a run goes on past it.
-const wholeHandover, wholeReversal = "a handover sets nothing aside", "a lost void leaves no hole"
+// This promise has one cause, and a run goes on past it.
+const wholeReversal = "a lost void leaves no hole"
 
 func anySeedMayEndWith(failure string) bool {
-	return promiseOf(failure) == wholeHandover || promiseOf(failure) == wholeReversal
+	return promiseOf(failure) == wholeReversal
 }
 
 var timeOfDay = regexp.MustCompile(`\d\d:\d\d:\d\d(\.\d+)?`)

@@ -121,21 +121,6 @@ func hasQueueAsSeries(term client.Machine) bool {
 	return listings.Answers(term.Streams[nodeTarget].Target, queue)
 }
 
-// awaitedHandover tells whether the flags of some time had just handed the queue over, and its term has it as before, or was lost.
-func (m *machine) awaitedHandover(terms []client.Machine, t int64) bool {
-	// A term's streams begin with the next slot.
-	asSeries := hasQueueAsSeries(termAt(terms, model.Floor(t, max(1, int64(termAt(terms, t).Streams[jobs].Period)))))
-	for _, r := range slices.Backward(m.reselections) {
-		if r.handsOver && (r.toSeries != asSeries || t < r.lost) && r.at < stepOf(t).To {
-			return m.source(queue).excusedAs(reselected, stepOf(t))
-		}
-		if r.handsOver && r.made < stepOf(t).From {
-			break
-		}
-	}
-	return false
-}
-
 // checkProfiles holds each stored scrape against what is listed of its term.
 func (s *source) checkProfiles(h *held, terms map[string][]client.Machine) error {
 	for _, stored := range h.scrapes {
@@ -196,4 +181,51 @@ func (f *federation) readAside(ctx context.Context, metrics ...string) (map[*sou
 		}
 	}
 	return times, nil
+}
+
+// readSubstitutes returns the times of the substitutes' readings that questions count, by source. It adds the others to aside.
+func (f *federation) readSubstitutes(ctx context.Context, listing *client.Listing, aside map[*source][]int64) (map[*source][]int64, error) {
+	counted, isRead := map[*source][]int64{}, map[[2]string]bool{}
+	for _, term := range listing.Machines {
+		for _, name := range slices.Sorted(maps.Keys(term.Streams)) {
+			named, is := wire.ParseSubstitute(name)
+			if !is || isRead[[2]string{term.Name, name}] {
+				continue
+			}
+			isRead[[2]string{term.Name, name}] = true
+			stored, err := readings(ctx, f.admin, client.Selection{Metric: name, Match: client.MatchMachines(term.Name)})
+			if err != nil {
+				return nil, err
+			}
+			for _, metric := range f.metrics() {
+				s := f.sourceOf(term.Name, metric)
+				if s == nil || metric != named.For && !(wire.IsTarget(name) && listings.Allows(term.Streams[name].Target.Profile...)(metric)) {
+					continue
+				}
+				asked, err := f.admin.Readings(ctx, client.Selection{Metric: metric, Match: client.MatchMachines(term.Name), From: dawn, To: now() + model.Hour})
+				if err != nil && !client.HasCode(err, client.CodeNoMatch) {
+					return nil, err
+				}
+				for _, t := range timesIn(stored) {
+					// A scrape may have no series of the metric.
+					isEmpty := metric == slots && !slices.ContainsFunc(s.exposed(t), func(sample client.Sample) bool { return sample.Metric == slots })
+					if s.voidAt(t) != nil || isEmpty || err == nil && slices.Contains(timesIn(asked.Sources), t) {
+						counted[s] = append(counted[s], t)
+					} else {
+						aside[s] = append(aside[s], t)
+					}
+				}
+			}
+		}
+	}
+	return counted, nil
+}
+
+func timesIn(sources []client.SourceReadings) (times []int64) {
+	for _, source := range sources {
+		for _, run := range source.Runs {
+			times = append(times, run.Times...)
+		}
+	}
+	return times
 }

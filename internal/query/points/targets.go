@@ -176,11 +176,12 @@ func (w *Worker) take(chain []int, metric string) error {
 }
 
 func (w *Worker) isTail(source int) bool {
-	_, is := wire.CutUncounted(w.MetricName(w.Sources[source].Metric))
-	return is
+	name := w.MetricName(w.Sources[source].Metric)
+	_, is := wire.CutUncounted(name)
+	return is || wire.IsSubstitute(name)
 }
 
-// givesWay tells whether an uncounted tail must leave a chain to another source, since no two of a chain may overlap.
+// givesWay tells whether an uncounted tail, or a substitute, must leave a chain to another source, since no two of a chain may overlap.
 func (w *Worker) givesWay(tail, other int) bool {
 	a, b := &w.Sources[tail], &w.Sources[other]
 	return max(a.Start, b.Start) < min(a.End, b.End) && (other < tail || !w.isTail(other))

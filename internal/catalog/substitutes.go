@@ -1,0 +1,314 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Where a [wire.Substitute] is taken in, it and each other source of its machine that could give the same metric are rivals, and
+// one of the two yields that metric. So whatever is declared or restored later, nothing counts twice. See journal/substitutes.md.
+
+// substitute is one, in one term.
+type substitute struct {
+	wire.Substitute
+	*Stream
+}
+
+// substituteIn returns a stream as a substitute, if it is one.
+func (s *Catalog) substituteIn(in *Stream) (_ substitute, is bool) {
+	named, is := wire.ParseSubstitute(s.MetricName(in.Metric))
+	return substitute{named, in}, is && (in.Target == nil || in.Target.Aside)
+}
+
+// asCounted returns a substitute's stream as questions see it.
+func (s *Catalog) asCounted(sub substitute) Stream {
+	counted := *sub.Stream
+	if sub.Target == nil {
+		counted.Metric = cmp.Or(s.metricIDs[sub.For], sub.Metric)
+		return counted
+	}
+	counted.Target = new(*sub.Target)
+	counted.Target.Aside = false
+	return counted
+}
+
+// rivalry is which of a substitute and another source gives the metrics that both have.
+type rivalry int
+
+const (
+	noRival rivalry = iota
+	rivalStays
+	rivalYields
+)
+
+// against returns the rivalry with a source of the same machine, which has some name.
+func (s substitute) against(name string, other *Stream) rivalry {
+	switch {
+	case other.Target != nil && other.Target.Aside:
+	case s.Target == nil && (name == s.For || other.gives(s.For)), other.Target == nil && slices.Contains(s.Streams, name):
+		return rivalYields
+	case s.Target == nil, wire.IsReplacement(name):
+	case other.Target == nil:
+		if _, allowed := s.Target.Profile.Compiled().Limits(name); allowed {
+			return rivalStays
+		}
+	case wire.SeriesOf(name) != wire.SeriesOf(s.For):
+	case wire.AddedTo(name) != "", name == s.For && s.Target.addsTo(other.Target):
+		return rivalStays // a producer stores there what the target allows of each scrape
+	default:
+		return rivalYields
+	}
+	return noRival
+}
+
+// addsTo tells whether a target has the labels of another, and more metrics.
+func (t *Target) addsTo(other *Target) bool {
+	return slices.Equal(t.Labels, other.Labels) && t.allowsAllOf(other) && !other.allowsAllOf(t)
+}
+
+func (t *Target) allowsAllOf(other *Target) bool {
+	own := t.Profile.Compiled()
+	return !slices.ContainsFunc(other.Profile.Compiled().Rules(), func(r wire.Rule) bool {
+		_, allowed := own.Limits(r.Metric)
+		return !slices.ContainsFunc(own.Rules(), r.AllowsAs) && (r.Metric == "" || !allowed)
+	})
+}
+
+// yielding returns the target without the metrics of another source, which has some name.
+func (t *Target) yielding(name string, other *Stream) *Target {
+	yielded := *t
+	if other.Target != nil {
+		yielded.yieldsTo = append(slices.Clip(t.yieldsTo), other.Target)
+	} else {
+		yielded.LeftOut = slices.Sorted(slices.Values(append(slices.Clip(t.LeftOut), name)))
+	}
+	return &yielded
+}
+
+// takenIn returns, in order, the time in which a list has the substitute with some name count.
+func takenIn(list []Correction, name string) (spans []model.Span) {
+	for _, c := range list {
+		if c.Kind == wire.TakenIn && c.Metric == name {
+			spans = append(spans, c.Span)
+		}
+	}
+	return model.Union(spans, math.MaxInt)
+}
+
+// isAtTakeIn tells whether a part of a source begins within or just after time that is taken in, so that it cannot see what was held.
+func (s *Catalog) isAtTakeIn(source *Source) bool {
+	return source.isPart && slices.ContainsFunc(s.Corrections(source.Machine.Name), func(c Correction) bool {
+		return c.Kind == wire.TakenIn && c.From <= source.Start && source.Start <= c.To
+	})
+}
+
+// countSubstitutes adds those that are taken in to the parts of a machine. The substitutes of streams come last, and so have the last word.
+func (s *Catalog) countSubstitutes(machine string, voids []Correction, byMetric map[uint32][]part) {
+	list := s.Corrections(machine)
+	var names []string
+	for _, c := range slices.Backward(list) {
+		if c.Kind == wire.TakenIn && !slices.Contains(names, c.Metric) {
+			names = append(names, c.Metric)
+		}
+	}
+	for _, name := range names {
+		for _, m := range s.Terms(machine) {
+			source, has := m.Source(s.metricIDs[name])
+			if !has {
+				continue
+			}
+			if sub, is := s.substituteIn(source.Stream); is {
+				for _, span := range s.piecesOf(sub, machine, takenIn(list, name), voids, byMetric) {
+					s.countPiece(sub, part{*sub.Stream, m, source.ID}, span, byMetric)
+				}
+			}
+		}
+	}
+}
+
+// piecesOf cuts the time in which a substitute counts, so that each rival has all of a piece or none of it, in whole slots.
+// What is said against the time of the source for which it stands holds for the substitute too.
+func (s *Catalog) piecesOf(sub substitute, machine string, taken []model.Span, voids []Correction, byMetric map[uint32][]part) (pieces []model.Span) {
+	var retracted []model.Span
+	for _, original := range timesOf(s.Terms(machine), s.metricIDs[sub.For]) {
+		retracted = append(retracted, original.retracted()...)
+	}
+	for _, span := range model.Subtract(taken, model.Union(retracted, math.MaxInt)) {
+		span = span.Intersect(sub.life())
+		if span.Empty() {
+			continue
+		}
+		grid, edges := sub.Period, []int64{span.From, span.To}
+		for metric, parts := range byMetric {
+			for i := range parts {
+				if p := &parts[i]; !p.life().Intersect(span).Empty() && sub.against(s.MetricName(metric), &p.Stream) != noRival {
+					grid, edges = model.CommonMultiple(grid, p.Period), append(edges, max(p.Start, span.From), min(p.End, span.To))
+				}
+			}
+		}
+		slices.Sort(edges)
+		for i := range edges[1:] {
+			if piece := (model.Span{From: model.Ceil(edges[i], grid), To: model.Floor(edges[i+1], grid)}); !piece.Empty() {
+				for _, left := range unvoided(piece, voids, sub.For, grid) {
+					pieces = append(pieces, unvoided(left, voids, s.MetricName(sub.Metric), grid)...)
+				}
+			}
+		}
+	}
+	return pieces
+}
+
+// countPiece has one piece of a substitute count, and settles each rivalry in it.
+func (s *Catalog) countPiece(sub substitute, whole part, span model.Span, byMetric map[uint32][]part) {
+	stored := whole.Metric
+	if whole.Stream = s.asCounted(sub); sub.Target == nil && whole.Metric == stored {
+		return
+	}
+	piece := whole.around(span)[1][0]
+	metrics := slices.Sorted(maps.Keys(byMetric))
+	for _, metric := range metrics {
+		for _, p := range byMetric[metric] {
+			if name := s.MetricName(metric); !p.life().Intersect(span).Empty() && sub.against(name, &p.Stream) == rivalStays {
+				piece.Target = piece.Target.yielding(name, &p.Stream)
+			}
+		}
+	}
+	for _, metric := range metrics {
+		var parts []part
+		for _, p := range byMetric[metric] {
+			rivalry := sub.against(s.MetricName(metric), &p.Stream)
+			switch {
+			case p.life().Intersect(span).Empty():
+				if rivalry != noRival && p.End <= span.From && span.From < p.HeldTo() {
+					p.Resumes = span.From
+				}
+				parts = append(parts, p)
+			case metric == stored || rivalry == rivalYields:
+				cut := p.around(span)
+				if parts = slices.Concat(parts, cut[0], cut[2]); rivalry == rivalYields && p.Target != nil && !piece.covers(p.Target) {
+					cut[1][0].Target = p.Target.yielding(sub.For, &piece.Stream)
+					parts = append(parts, cut[1]...)
+				}
+			default:
+				parts = append(parts, p)
+			}
+		}
+		byMetric[metric] = parts
+	}
+	byMetric[piece.Metric] = append(byMetric[piece.Metric], piece)
+}
+
+// covers tells whether the stream is a target that allows all the metrics of another.
+func (s *Stream) covers(other *Target) bool { return s.Target != nil && s.Target.allowsAllOf(other) }
+
+// around cuts a part into what lies before a span, within it, and after it. No reading is held over a cut.
+func (p *part) around(span model.Span) (cut [3][]part) {
+	for i, side := range [...]model.Span{{To: span.From}, span, {From: span.To, To: model.Forever}} {
+		if side = side.Intersect(p.life()); side.Empty() {
+			continue
+		}
+		cut[i] = p.within([]model.Span{side})
+		own := &cut[i][0]
+		if own.isPart, own.Carried = true, own.Carried || side.From > p.Start; i < 2 {
+			own.Resumes = side.To
+		}
+	}
+	return cut
+}
+
+// addTakeIns adds the entry's corrections that take substitutes in.
+func (e *entry) addTakeIns() error {
+	for _, in := range e.in.Corrections {
+		c := correctionFrom(in)
+		if c.Kind != wire.TakenIn || covers(takenIn(e.corrections(), c.Metric), c.Span) {
+			continue
+		}
+		if !e.backdate {
+			return backdatedf("machine %q: to take readings in changes answers already given; run lacuna machines admit", e.in.Name)
+		}
+		if err := e.base.cluster.Require(placement.DatedFeatures, "taking readings in"); err != nil {
+			return err
+		}
+		if named, _ := wire.ParseSubstitute(c.Metric); !wire.IsTarget(named.For) {
+			e.metricID(named.For) // under which the replacement counts
+		}
+		if c.Made == 0 {
+			c.Made = e.date()
+		}
+		e.correct(c)
+	}
+	return nil
+}
+
+// Stored is what the archive has of one metric of a machine, in some time.
+type Stored struct {
+	// Retracted time may have readings, and is not among the Holes.
+	Holes, Retracted []model.Span
+	Times            []int64
+}
+
+// PlanTakeIn returns the entries that take in the substitutes of a term, from a time on. Each counts from a reading up to its
+// next hole, wherever the rivals that yield have holes. So no stored reading ceases to count.
+func (s *Catalog) PlanTakeIn(m *Machine, from int64, read func(metric string, in model.Span) (Stored, error)) (entries []wire.Correction, _ error) {
+	for i := range m.Streams {
+		sub, is := s.substituteIn(&m.Streams[i])
+		if !is {
+			continue
+		}
+		name, allowed := s.MetricName(sub.Metric), model.Span{From: max(from, s.HorizonOf(sub.Metric)), To: model.MaxTime}
+		spans, err := s.freeTimeOf(sub, m.Name, sub.life().Intersect(allowed), read)
+		if err != nil {
+			return nil, err
+		}
+		for _, span := range spans {
+			if !covers(takenIn(s.Corrections(m.Name), name), span) {
+				entries = append(entries, wire.Correction{Kind: wire.TakenIn, Machine: m.Name, Metric: name, From: span.From, To: span.To})
+			}
+		}
+	}
+	return entries, nil
+}
+
+// freeTimeOf returns the stretches of a span in which a substitute can count.
+func (s *Catalog) freeTimeOf(sub substitute, machine string, span model.Span, read func(string, model.Span) (Stored, error)) (free []model.Span, _ error) {
+	if span.Empty() {
+		return nil, nil
+	}
+	own, err := read(s.MetricName(sub.Metric), span)
+	if err != nil || len(own.Times) == 0 {
+		return nil, err
+	}
+	span = model.Span{From: model.Floor(slices.Min(own.Times), sub.Period), To: slices.Max(own.Times) + sub.Period + sub.Reach()}.Intersect(span)
+	barred := slices.Concat(own.Holes, own.Retracted)
+	for _, m := range s.Terms(machine) {
+		for i := range m.Streams {
+			rival, name := &m.Streams[i], s.MetricName(m.Streams[i].Metric)
+			shared := rival.life().Intersect(span)
+			if shared.Empty() || sub.against(name, rival) != rivalYields {
+				continue
+			}
+			theirs, err := read(name, shared)
+			if err != nil {
+				return nil, err
+			}
+			barred = append(barred, model.Subtract([]model.Span{shared}, model.Union(theirs.Holes, math.MaxInt))...)
+		}
+	}
+	slices.Sort(own.Times)
+	for _, stretch := range model.Subtract([]model.Span{span}, model.Union(barred, math.MaxInt)) {
+		first, _ := slices.BinarySearch(own.Times, model.Ceil(stretch.From, sub.Period))
+		if first == len(own.Times) {
+			break
+		}
+		if stretch = (model.Span{From: model.Floor(own.Times[first], sub.Period), To: model.Floor(stretch.To, sub.Period)}); !stretch.Empty() {
+			free = append(free, stretch)
+		}
+	}
+	return free, nil
+}
