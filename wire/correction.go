@@ -54,6 +54,8 @@ const (
 	// Late time had passed when it was described: by a start, a term, a stream, other limits or another pace. The descriptions of
 	// one change share an id. An answer names all that touch it in one entry; see [JoinLate].
 	Late CorrectionKind = "late"
+	// LostVoid time counts as a tail, since a producer has seen the void with the same id, which the archive has lost. See [StillLost].
+	LostVoid CorrectionKind = "lost_void"
 	// TakenIn time has a [Substitute] count, which is its metric.
 	TakenIn CorrectionKind = "taken_in"
 	// Figures is only ever what a take-back is of: a stream's limits, outliers, interval, former hold or given-up time. It

@@ -1025,7 +1025,7 @@ components:
       required: [kind, metric, from, to]
       properties:
         id: {type: string, description: "A void has one on all its machines, and its reversal has the same."}
-        kind: {type: string, enum: [retracted, unfounded, given_up, doubted, reset, take_back, void, reversal, late, taken_in]}
+        kind: {type: string, enum: [retracted, unfounded, given_up, doubted, reset, take_back, void, reversal, late, taken_in, lost_void]}
         of: {type: string, enum: [retracted, given_up, doubted, figures], description: The kind that a take-back cancels.}
         machine: {type: string, description: "In an answer, the first of those that it touches."}
         machines: {type: integer, description: "In an answer, how many it touches."}

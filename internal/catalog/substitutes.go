@@ -135,7 +135,7 @@ func (s *Catalog) countSubstitutes(machine string, voids []Correction, byMetric 
 // piecesOf cuts the time in which a substitute counts, so that each rival has all of a piece or none of it, in whole slots.
 // What is said against the time of the source for which it stands holds for the substitute too.
 func (s *Catalog) piecesOf(sub substitute, machine string, taken []model.Span, voids []Correction, byMetric map[uint32][]part) (pieces []model.Span) {
-	var retracted []model.Span
+	retracted := lostVoidsOf(s.Corrections(machine), sub.For)
 	for _, original := range timesOf(s.Terms(machine), s.metricIDs[sub.For]) {
 		retracted = append(retracted, original.retracted()...)
 	}

@@ -6,6 +6,10 @@
 
 **Cause.** The spool [retracts a lost void's time](lost-void-counts-again.md). The repeated void hides that retraction, and does not end it.
 
-**Fix.** None yet. A take-back ends the hole.
+**Fix.** The spool no longer retracts. It tells of the lost void with a correction of its own kind, which only questions take for a retraction. That ends where the void is repeated or restored, or when its id is reversed.
 
-**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail.
+**Rejected.** A take-back at the reversal. Retractions are joined, in the spool and in the archive, so it could not spare a true one in the same time.
+
+**Limit.** An agent or relay of an earlier version still retracts.
+
+**Test.** The list of this name, and two stories of `TestARestoreGetsBackWhatCameAfterItsBackup`.

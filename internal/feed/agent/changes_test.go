@@ -548,9 +548,10 @@ var losses = map[string]func(*scraper){
 		s.start("stream", "load")
 		s.scrape("load 1", "load 2")
 		backUp()
-		void := func() {
-			_, err := s.Admin.Void(s.Context(), client.Void{Match: client.MatchMachines("n1"), From: s.times[0], To: s.times[0] + 1, Reason: "a test"})
+		void := func() string {
+			made, err := s.Admin.Void(s.Context(), client.Void{Match: client.MatchMachines("n1"), From: s.times[0], To: s.times[0] + 1, Reason: "a test"})
 			s.must(err)
+			return made.Corrections[0].ID
 		}
 		void()
 		s.start("stream", "load")
@@ -559,8 +560,33 @@ var losses = map[string]func(*scraper){
 		s.scrape("load 4")
 		s.vouch()
 		s.expectTotals("jobs", "?", "7", "7", "7")
-		void()
+		repeated := void()
 		s.expectTotals("load", "-", "2", "3", "4")
+		_, err := s.Admin.Reverse(s.Context(), client.Reversal{ID: repeated})
+		s.must(err)
+		s.start("stream", "load")
+		s.scrape("load 5")
+		s.expectTotals("load", "1", "2", "3", "4", "5")
+	},
+	"a void that is lost twice stays unknown until it is reversed": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.start("load")
+		s.scrape("load 1", "load 2")
+		backUp()
+		made, err := s.Admin.Void(s.Context(), client.Void{Match: client.MatchMachines("n1"), From: s.times[0], To: s.times[0] + 1, Reason: "a test"})
+		s.must(err)
+		s.start("load")
+		s.scrape("load 3")
+		for range 2 {
+			restore()
+			s.scrape("load 4")
+			s.spool.Drained()
+		}
+		s.vouch()
+		s.expectTotals("load", "?", "2", "3", "4", "4")
+		_, err = s.Admin.Reverse(s.Context(), client.Reversal{ID: made.Corrections[0].ID})
+		s.must(err)
+		s.expectTotals("load", "1", "2", "3", "4", "4")
 	},
 	"a machine that was declared by hand": func(s *scraper) {
 		backUp, restore := s.doomArchive()

@@ -711,7 +711,7 @@ func (s *scraper) vouch() {
 
 // doomArchive gives the agent an archive that will be lost. It returns the steps that make a backup, and restore that into another.
 func (s *scraper) doomArchive() (backUp, restore func()) {
-	lost, next := nodetest.StartInMemory(s, 3), nodetest.StartInMemory(s, 3)
+	lost := nodetest.StartInMemory(s, 3)
 	var present atomic.Pointer[nodetest.Cluster]
 	present.Store(lost)
 	s.Link.Via = transport(func(r *http.Request) (*http.Response, error) { return present.Load().Transport.RoundTrip(r) })
@@ -724,8 +724,9 @@ func (s *scraper) doomArchive() (backUp, restore func()) {
 	}
 	return backUp, func() {
 		s.spool.Drained()
+		next := nodetest.StartInMemory(s, 3)
 		s.Admin = next.Client()
-		_, err := backup.Restore(s.Context(), s.Admin, &file, func(_, _ int64) {})
+		_, err := backup.Restore(s.Context(), s.Admin, bytes.NewReader(file.Bytes()), func(_, _ int64) {})
 		s.must(err)
 		present.Store(next)
 	}

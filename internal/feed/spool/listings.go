@@ -36,7 +36,9 @@ func encodeListing(terms []client.Machine) []byte {
 	for i := range terms { // these change often, and are not declared again
 		terms[i].Feeder, terms[i].Unheard, terms[i].GivenUp = "", nil, nil
 		terms[i].Corrections = slices.DeleteFunc(slices.Clone(terms[i].Corrections),
-			func(c wire.Correction) bool { return !takesAway(c) && c.Kind != wire.Voided && c.Kind != wire.Reversed })
+			func(c wire.Correction) bool {
+				return !takesAway(c) && !slices.Contains([]wire.CorrectionKind{wire.Voided, wire.Reversed, wire.LostVoid}, c.Kind)
+			})
 	}
 	b, _ := json.Marshal(terms, json.Deterministic(true)) // they came as JSON
 	return b

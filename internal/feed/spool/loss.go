@@ -2,6 +2,8 @@ package spool
 
 import (
 	"cmp"
+	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -19,6 +21,8 @@ type loss struct {
 	// amendments has an entry for each term that is listed with less than it had.
 	amendments entries
 	retracted  map[string][]model.Span
+	// voids has a correction of the kind [wire.LostVoid] for each stretch that the archive is to be told of.
+	voids []wire.Correction
 	// tails has the targets of metrics that were scraped before their term.
 	tails map[string]client.Stream
 	// overtaken says that other terms are listed in the time of lost ones.
@@ -26,7 +30,7 @@ type loss struct {
 }
 
 func (l loss) isEmpty() bool {
-	return len(l.terms)+len(l.amendments)+len(l.retracted)+len(l.tails) == 0 && !l.overtaken
+	return len(l.terms)+len(l.amendments)+len(l.retracted)+len(l.voids)+len(l.tails) == 0 && !l.overtaken
 }
 
 // amendment returns that of a listed term, which may say nothing.
@@ -80,47 +84,78 @@ func (d *declarer) lostOf(machine string) (l loss) {
 		case c.Kind == wire.Retracted:
 			l.retracted[c.Metric] = append(l.retracted[c.Metric], lost.Spans...)
 		case c.Kind == wire.Voided:
-			d.doubtVoided(l, c, was, listed)
+			d.doubtVoided(&l, c, was, listed)
 		case isAnew:
 		case lost.Now != nil && lost.Now.Term == lost.Was.Term && timeOf(lost.Was).Contains(timeOf(lost.Now).From) && fits(lost.Was, lost.Now):
 			d.addAmendment(l, &lost, beforeSetback || len(l.terms) > 0)
 		}
 	}
+	for _, c := range correctionsOf(was) {
+		if c.Kind != wire.LostVoid || slices.ContainsFunc(correctionsOf(listed), func(has wire.Correction) bool { return has == c }) {
+			continue
+		}
+		for _, span := range wire.StillLost(c, correctionsOf(was)) {
+			c.From, c.To = span.From, span.To
+			d.doubtVoided(&l, c, was, listed)
+		}
+	}
 	// An archive that gives no receipts lists no take-backs either, and is not known to have lost anything.
 	if d.state.Receipt == "" && d.state.Archive == d.answering {
-		l.retracted = nil
+		l.retracted, l.voids = nil, nil
 	}
 	return l
 }
 
-// doubtVoided adds the time of a lost void to a loss, as retracted. The void itself is not declared again: it may have been
+// doubtVoided adds the time of a lost void to a loss. The void itself is not declared again: it may have been
 // reversed since it was listed, and would then hide true readings.
-func (d *declarer) doubtVoided(l loss, void wire.Correction, was, listed []client.Machine) {
+func (d *declarer) doubtVoided(l *loss, void wire.Correction, was, listed []client.Machine) {
 	reversed := map[string]bool{}
 	for _, c := range slices.Concat(correctionsOf(was), correctionsOf(listed)) {
 		reversed[c.ID] = reversed[c.ID] || c.Kind == wire.Reversed
 	}
 	for i := 0; i < len(was) && !reversed[void.ID]; i++ {
 		for metric, s := range was[i].Streams {
-			if cmp.Or(void.Metric, metric) != metric || wire.IsReplacement(metric) {
+			if cmp.Or(void.Metric, metric) != metric || wire.IsReplacement(metric) || wire.IsSubstitute(metric) {
 				continue
 			}
 			settled := undoneOf(was, listed, metric)
 			for _, c := range correctionsOf(listed) {
-				if c.Kind == wire.Voided && cmp.Or(c.Metric, metric) == metric && !reversed[c.ID] {
+				if (c.Kind == wire.Voided || c.Kind == wire.LostVoid && c.ID == void.ID) && cmp.Or(c.Metric, metric) == metric && !reversed[c.ID] {
 					settled = append(settled, model.Span{From: c.From, To: c.To})
 				}
 			}
 			voided := model.Span{From: max(void.From, d.expired), To: min(void.To, d.now)}.Intersect(slotsOf(&was[i], s))
-			if spans := without(voided, model.Union(settled, math.MaxInt)); len(spans) > 0 {
-				l.retracted[metric] = append(l.retracted[metric], spans...)
+			for _, span := range without(voided, model.Union(settled, math.MaxInt)) {
+				if d.isDated {
+					l.voids = append(l.voids, wire.Correction{ID: void.ID, Kind: wire.LostVoid, Metric: metric, From: span.From, To: span.To, Reason: void.Reason})
+				} else {
+					l.retracted[metric] = append(l.retracted[metric], span)
+				}
 				d.warnRetracted.Do(func() {
-					d.cfg.Log.Error("the archive has lost a void, whose time is unknown until you repeat it with lacuna machines void",
+					d.cfg.Log.Error("the archive has lost a void, whose time is unknown until you repeat it with lacuna machines void, "+
+						"or end it with lacuna corrections reverse "+void.ID,
 						"machine", was[i].Name, "from", time.UnixMilli(void.From).UTC(), "reason", void.Reason)
 				})
 			}
 		}
 	}
+}
+
+// tellLostVoids tells the archive of those of some losses, as far as it has their machines.
+func (d *declarer) tellLostVoids(ctx context.Context, losses map[string]loss) error {
+	var machines []client.Machine
+	for _, machine := range slices.Sorted(maps.Keys(losses)) {
+		if voids := losses[machine].voids; len(voids) > 0 && len(d.known[machine]) > 0 {
+			machines = append(machines, client.Machine{Name: machine, Corrections: voids})
+		}
+	}
+	if len(machines) == 0 {
+		return nil
+	}
+	if err := d.tell(ctx, d.archive, client.Declaration{Machines: machines}); err != nil {
+		return err
+	}
+	return d.list(ctx)
 }
 
 func correctionsOf(terms []client.Machine) (all []wire.Correction) {

@@ -71,6 +71,9 @@ func (d *declarer) restate(ctx context.Context) error {
 	if err := d.list(ctx); err != nil {
 		return err
 	}
+	if err := d.tellLostVoids(ctx, losses); err != nil {
+		return err
+	}
 	if err := d.restateWaiting(ctx, losses); err != nil {
 		return err
 	}

@@ -91,9 +91,9 @@ type Spool struct {
 	maxSources int
 	// byName finds the sources that are being numbered, by the caller's names for them.
 	byName map[name]*Source
-	// substitutes has the sources that are such, and takesSubstitutes says that the archive knows what to do with them.
-	substitutes      map[*Source]bool
-	takesSubstitutes bool
+	// substitutes has the sources that are such, and isDated says that the archive has [wire.DatedFeatures].
+	substitutes map[*Source]bool
+	isDated     bool
 	// renamed holds the archive's name for each machine whose own was in use.
 	renamed map[string]string
 	// labels is the checksum of the caller's, labelText their [ownFlag], and measured has the metrics whose greatest value is no flag.

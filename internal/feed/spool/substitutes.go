@@ -31,7 +31,7 @@ func (s *Source) isSubstitute() bool { return wire.IsSubstitute(s.Metric) }
 func (s *Spool) substitute(source *Source, e entry) (_ entry, ok bool) {
 	isDoubtful := source.isAside() || source.double || source.disputed != 0 || source.displacedAt(e.time) != nil ||
 		slices.ContainsFunc(slices.Concat(source.told, source.retracted), func(wrong model.Span) bool { return wrong.Contains(e.time) })
-	if !s.takesSubstitutes || e.isMark() || e.isInquiry() || isDoubtful || e.scrape != nil && e.scrape.count > wire.DefaultQuota {
+	if !s.isDated || e.isMark() || e.isInquiry() || isDoubtful || e.scrape != nil && e.scrape.count > wire.DefaultQuota {
 		return e, false
 	}
 	sub := s.substituteFor(source, e)
@@ -157,7 +157,9 @@ func (s *Spool) keepTakingIn(ctx context.Context, archive *client.Client) error 
 		for names := range inLookUps(slices.Sorted(maps.Keys(machines))) {
 			_, err := archive.TakeIn(ctx, client.TakeIn{Match: client.MatchMachines(names...)})
 			if err != nil && ctx.Err() == nil && !client.HasCode(err, client.CodeNoMatch) {
-				s.warnAside.Do(func() { s.cfg.Log.Warn("readings that are set aside count once the archive takes them in", "error", err) })
+				s.warnAside.Do(func() {
+					s.cfg.Log.Warn("readings that are set aside count once the archive takes them in", "error", err)
+				})
 				askedAt = time.Time{}
 			}
 		}

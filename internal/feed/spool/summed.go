@@ -29,7 +29,7 @@ func (tx *Tx) Plain(s *Source) {
 // noteFeatures has the plain sources declared again when they can first be called so.
 func (s *Spool) noteFeatures(features int) {
 	took := s.takesPlain
-	s.takesSubstitutes = features >= wire.DatedFeatures
+	s.isDated = features >= wire.DatedFeatures
 	s.takesPlain, s.takesTargets = features >= wire.SummedFeatures, features >= wire.TargetFeatures
 	s.takesRefused, s.takesSince = features >= wire.RefusedFeatures, features >= wire.SinceFeatures
 	s.noteTakesFailures(features >= wire.DatedFeatures)

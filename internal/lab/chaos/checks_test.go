@@ -599,7 +599,6 @@ func (m *machine) excuseSeams(terms []client.Machine) {
 
 // checkWhole takes the times at which the archive has its readings as series or in substitutes, and those at which it has set them aside.
 func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Machine, until int64) error {
-	uncounted := map[string][]int64{} // by promise
 	for _, t := range s.takenSoFar() {
 		// A producer keeps one reading in a slot.
 		period := int64(1)
@@ -627,19 +626,10 @@ func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Mac
 	for _, hole := range h.holes {
 		// A hole may begin where the slot of the last reading ends, which is within that reading's step.
 		for t := model.Ceil(max(hole.From, dawn, s.begun.Load()), step); t < min(hole.To, until); t += step {
-			switch {
-			case s.excused(vague, stepOf(t)):
-			case !slices.ContainsFunc(s.everVoided, func(v *void) bool { return v.wasLost && v.Contains(t) }):
+			if !s.excused(vague, stepOf(t)) {
 				return breaks(exactlyTheLost, "%v has a hole from %s, and nothing was lost at %s", s, spell(hole), clock(t))
-			case s.voidAt(t) == nil: // or no answer has it, as checkLevels demands
-				uncounted[wholeReversal] = append(uncounted[wholeReversal], t)
 			}
 		}
-	}
-	s.uncounted = nil
-	for _, promise := range slices.Sorted(maps.Keys(uncounted)) {
-		times := uncounted[promise]
-		s.uncounted = append(s.uncounted, breaks(promise, "%v has %d from %s on that count in no answer", s, len(times), clock(times[0])))
 	}
 	return nil
 }

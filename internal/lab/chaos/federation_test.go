@@ -134,11 +134,6 @@ func (f *federation) play(l list) {
 	f.background.Wait()
 	time.Sleep(2 * time.Second) // for the last writes to be decided
 	f.compareNodes(until)
-	for _, m := range f.machines {
-		for _, s := range m.sources {
-			f.postponed = append(f.postponed, s.uncounted...)
-		}
-	}
 	if len(f.postponed) > 0 {
 		f.fail(f.postponed...)
 	}

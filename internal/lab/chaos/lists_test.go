@@ -124,10 +124,8 @@ func promiseOf(failure string) string {
 	return promise
 }
 
-// promise returns the first that it breaks, and for choice one that no seed may.
-func (o outcome) promise() string {
-	return promiseOf(o.failures[max(0, slices.IndexFunc(o.failures, func(failure string) bool { return !anySeedMayEndWith(failure) }))])
-}
+// promise returns the first that it breaks.
+func (o outcome) promise() string { return promiseOf(o.failures[0]) }
 
 func run(t *testing.T, l list) outcome { return runOn(t, l, *schedule) }
 

@@ -25,7 +25,7 @@ func TestOpenFailuresStillShow(t *testing.T) {
 			}
 			isNamed := func(failure string) bool { return strings.HasPrefix(string(text), "# "+promiseOf(failure)+"\n") }
 			isOther := func(failure string) bool {
-				return !isNamed(failure) && !anySeedMayEndWith(failure) && !strings.Contains(string(text), "\n# Or: "+failure+"\n")
+				return !isNamed(failure) && !strings.Contains(string(text), "\n# Or: "+failure+"\n")
 			}
 			var o outcome
 			for next := *schedule; next < *schedule+mostSchedules; next++ {
@@ -43,16 +43,9 @@ func TestOpenFailuresStillShow(t *testing.T) {
 
 var strict = flag.Bool("strict", false, "fail the seeds that meet an open bug too")
 
-// This promise has one cause, and a run goes on past it.
-const wholeReversal = "a lost void leaves no hole"
-
-func anySeedMayEndWith(failure string) bool {
-	return promiseOf(failure) == wholeReversal
-}
-
 var timeOfDay = regexp.MustCompile(`\d\d:\d\d:\d\d(\.\d+)?`)
 
-// openBugOf returns the open list that expects a failure of a seed, if any does. Such a list has the line "# Seeds: any", or
+// openBugOf returns the open list that expects a failure of a seed, if any does. Such a list has the line
 // "# Seed N: " and the whole failure, with T for each time of day.
 func openBugOf(t *testing.T, failure string) string {
 	seed, isSeed := strings.CutPrefix(t.Name(), "TestWorlds/")
@@ -63,7 +56,7 @@ func openBugOf(t *testing.T, failure string) string {
 			t.Fatal(err)
 		}
 		lines := strings.Split(string(text), "\n")
-		isExpected := slices.Contains(lines, "# Seeds: any") || slices.Contains(lines, "# Seed "+seed+": "+timeOfDay.ReplaceAllString(failure, "T"))
+		isExpected := slices.Contains(lines, "# Seed "+seed+": "+timeOfDay.ReplaceAllString(failure, "T"))
 		if isExpected && lines[0] == "# "+promiseOf(failure) {
 			return paths[i]
 		}

@@ -103,7 +103,6 @@ func (f *federation) fallBack(b *backup) {
 	f.base, f.restored, f.correcting = b, nil, true
 	f.forgetExpired()
 	f.corrected()
-	f.loseVoids(b)
 	for _, p := range f.feeders {
 		p.replaced = p.replaced || p.spoolMade > b.began
 		for _, m := range p.machines {
@@ -118,11 +117,6 @@ func (f *federation) fallBack(b *backup) {
 				m.excuse(unclear, offAndUnknown, model.Span{From: m.life.From, To: now()})
 			}
 			m.excuseReselections(b.healed - 2*step)
-			for i, r := range m.reselections {
-				if r.made > b.began {
-					m.reselections[i].lost = now()
-				}
-			}
 			for _, s := range m.sources {
 				if s.begun.Load() > b.healed-step {
 					s.doubtStart()
@@ -182,9 +176,6 @@ var renamed = regexp.MustCompile(`RENAMED (\S+) to (\S+): .*|RENAMED.*`)
 
 // restore loads a backup, which may have been loaded before or be of this very cluster.
 func (f *federation) restore(b *backup) {
-	if f.base != nil && len(f.restored) == 0 { // it may be older than the base
-		f.loseVoids(b)
-	}
 	for _, found := range renamed.FindAllStringSubmatch(f.operate(b.restoring()...), -1) {
 		// With another spool, a machine that is back from retirement looks like a later one of that name. And one that had
 		// only just been declared leaves no time for the backup's term.

@@ -199,7 +199,7 @@ func (f *federation) reselect(p *feeder, selection string) {
 			if s := m.source(slots); s.added == 0 {
 				s.added = at
 			}
-			m.reselections = append(m.reselections, reselection{at, now(), 0, before == "queue" || selection == "queue", selection == "queue"})
+			m.reselections = append(m.reselections, reselection{at, before == "queue" || selection == "queue"})
 			m.excuseReselections(at)
 		}
 	}
@@ -261,13 +261,13 @@ func (m *machine) undeclaredSince() int64 {
 
 // reselection is a change of what a machine's target may give.
 type reselection struct {
-	// It applies to all that is taken after it was made, and perhaps from the time at on. lost is when an archive lost its term.
-	at, made, lost int64
+	// It applies to all that is taken after it was made, and perhaps from the time at on.
+	at int64
 	// handsOver says that the queue goes from a stream to a series, or back.
-	handsOver, toSeries bool
+	handsOver bool
 }
 
-// excuseReselections allows, from some time on, for readings that come before their term. They must be set aside.
+// excuseReselections allows, from some time on, for readings that come before their term. They must count all the same.
 func (m *machine) excuseReselections(since int64) {
 	for _, r := range m.reselections {
 		if r.at >= since {

@@ -91,10 +91,6 @@ type source struct {
 	excuses []*excuse
 	// voids has those that stand, in the order in which they were made.
 	voids []*void
-	// everVoided has those that were reversed too.
-	everVoided []*void
-	// uncounted tells of the stored readings that counted in no answer at the last healing.
-	uncounted []error
 }
 
 // leeway is what an excuse allows. Each allows all that those before it do.

@@ -20,9 +20,6 @@ type void struct {
 	id string
 	// value is that of all the replacement's readings, or 0 if there is none.
 	value float64
-	// made is when the archive took it, and wasLost says that a backup from before that has been all that was left.
-	made    int64
-	wasLost bool
 }
 
 // voidAt returns the latest void of a time, if any.
@@ -67,20 +64,9 @@ func (f *federation) void(m *machine, only *source, ago, length time.Duration) {
 }
 
 func (s *source) addVoid(v *void) {
-	s.voids, s.everVoided, v.made = append(s.voids, v), append(s.everVoided, v), now()
+	s.voids = append(s.voids, v)
 	for _, edge := range []int64{v.From, v.To} {
 		s.excuse(vague, "a void begins or ends", model.Span{From: edge - 1, To: edge + 1})
-	}
-}
-
-// loseVoids is for an archive that has no more than a backup.
-func (f *federation) loseVoids(b *backup) {
-	for _, m := range f.machines {
-		for _, s := range m.sources {
-			for _, v := range s.everVoided {
-				v.wasLost = v.wasLost || v.made > b.began
-			}
-		}
 	}
 }
 
