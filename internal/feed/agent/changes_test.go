@@ -577,11 +577,12 @@ var losses = map[string]func(*scraper){
 		s.must(err)
 		s.start("load")
 		s.scrape("load 3")
-		for range 2 {
-			restore()
-			s.scrape("load 4")
-			s.spool.Drained()
-		}
+		restore()
+		s.scrape("load 4")
+		between := feedtest.ArchiveID(s, s.Admin)
+		restore()
+		feedtest.NoRestore(s, s.Admin, between)
+		s.scrape("load 4")
 		s.vouch()
 		s.expectTotals("load", "?", "2", "3", "4", "4")
 		_, err = s.Admin.Reverse(s.Context(), client.Reversal{ID: made.Corrections[0].ID})
@@ -825,7 +826,7 @@ var refusals = map[string]func(*scraper){
 		s.expectTotals("load", "1", "2")
 		free()
 		s.expectRefused("jobs", false)
-		s.expectTotals("jobs", "-", "?")
+		s.expectTotals("jobs", "-", "2")
 	},
 	"a label": func(s *scraper) {
 		s.doomArchive()

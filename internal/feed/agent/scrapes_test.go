@@ -245,7 +245,7 @@ var scrapeStories = map[string]func(*scraper){
 		time.Sleep(4 * time.Second)
 		s.scrape("jobs 3\nload 3")
 		s.expect("target/node", "jobs{} 1", "jobs{} 2", "jobs{} 3; load{} 3")
-		s.expect("target/node/aside", "-", `load{instance="n1:9100",job="node"} 2`, "-")
+		s.expect(s.substituteOf("target/node"), "-", "jobs{} 2; load{} 2", "-")
 		s.expectTotals("jobs", "1", "2", "3")
 		s.expectTotals("load", "-", "?", "3")
 		for name := range s.terms()[0].Streams {
@@ -298,6 +298,7 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("jobs", "7", "?", "?", "4")
 	},
 	"an added metric is a tail for as long as its term is refused": func(s *scraper) {
+		s.Link.DropsTakeIns.Store(true)
 		end := s.blockTerms()
 		s.start("load", "jobs", "free")
 		s.scrape("load 2\nfree 2\njobs 2", "load 3\nfree 3\njobs 3")
@@ -341,6 +342,7 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("free", "-", "?")
 	},
 	"that tail outlives a restore": func(s *scraper) {
+		s.Link.DropsTakeIns.Store(true)
 		backUp, restore := s.doomArchive()
 		s.blockTerms()
 		backUp()
@@ -354,6 +356,7 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("free", "-", "?", "?")
 	},
 	"or while a term is planned beyond the token's reach": func(s *scraper) {
+		s.Link.DropsTakeIns.Store(true)
 		s.start("stream", "load")
 		s.scrape("load 1")
 		since := model.Ceil(s.times[0]+20*60_000, scrapePeriod)
@@ -394,12 +397,14 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("jobs", "-", "?", "?", "?", "?")
 	},
 	"an added metric is a tail from the end of its stream": func(s *scraper) {
+		s.Link.DropsTakeIns.Store(true)
 		s.endStreamWithoutLink()
 		s.expectTotals("load", "1", "2", "3", "4")
 		s.expectTotals("free", "-", "?", "?", "?")
 		s.expectTotals("jobs", "7", "?", "?", "?")
 	},
 	"the tail of an added metric comes back from a backup": func(s *scraper) {
+		s.Link.DropsTakeIns.Store(true)
 		backUp, restore := s.doomArchive()
 		s.addLoadWithoutLink(func() {})
 		backUp()
@@ -421,6 +426,7 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("load", "-", "?", "3", "4")
 	},
 	"a lost term comes back with the tail that follows its stream": func(s *scraper) {
+		s.Link.DropsTakeIns.Store(true)
 		backUp, restore := s.doomArchive()
 		s.start("stream", "load", "used")
 		s.scrape("load 0")
@@ -511,7 +517,11 @@ var scrapeStories = map[string]func(*scraper){
 		time.Sleep(4 * time.Second)
 		s.scrape("jobs 3")
 		s.expect("target/node", "jobs{} 1", "jobs{} 2", "jobs{} 3")
-		s.expect("target/jobs/aside", "-", "jobs{} 7", "-")
+		s.expectTotals("jobs", "1", "2", "7")
+		held, err := s.Admin.Readings(client.AsStored(s.Context()), client.Selection{Metric: s.substituteOf("jobs"), From: s.times[1], To: s.times[1] + 1})
+		if err != nil || held.Stored != 1 {
+			s.Errorf("the substitute has %+v, %v", held, err)
+		}
 		if terms := s.terms(); len(terms) != 2 || terms[1].Streams["jobs"].Waiting != nil || s.holes("jobs", 2, 2) != 0 {
 			s.Errorf("got %+v", terms)
 		}

@@ -37,6 +37,17 @@ func (s *scraper) takeIn(by *client.Client) []client.Correction {
 	return list.Corrections
 }
 
+// substituteOf returns the name of a source's substitute in the first term.
+func (s *scraper) substituteOf(source string) string {
+	for name := range s.terms()[0].Streams {
+		if named, is := wire.ParseSubstitute(name); is && named.For == source {
+			return name
+		}
+	}
+	s.Fatalf("%s has no substitute%s", source, s.listing())
+	return ""
+}
+
 var substitutions = map[string]func(*scraper){
 	"an added metric counts, and answers name that": func(s *scraper) {
 		s.overtakeAddedMetric()

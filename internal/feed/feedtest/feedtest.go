@@ -38,6 +38,8 @@ type Link struct {
 	DropsDeclaration atomic.Bool
 	// RefusesBackdating has the archive take a token for one that may date none of the past.
 	RefusesBackdating atomic.Bool
+	// DropsTakeIns fails each request to take substitutes in, so that their time stays as it is until then.
+	DropsTakeIns atomic.Bool
 	// Conflicts counts the declarations that the archive has refused as such.
 	Conflicts atomic.Int64
 	host      atomic.Pointer[string]
@@ -48,7 +50,7 @@ func (l *Link) Redirect(url string) { l.host.Store(new(strings.TrimPrefix(url, "
 
 // RoundTrip implements [http.RoundTripper].
 func (l *Link) RoundTrip(r *http.Request) (*http.Response, error) {
-	if l.Down.Load() {
+	if l.Down.Load() || l.DropsTakeIns.Load() && r.URL.Path == "/v1/corrections/take-in" {
 		return nil, errors.New("the link is down")
 	}
 	if host := l.host.Load(); host != nil {
