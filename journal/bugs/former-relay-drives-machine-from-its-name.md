@@ -8,4 +8,4 @@
 
 **Fix.** That mend is undone.
 
-**Test.** `TestOpenASilentMachineGetsNoNewFlags` fails if it returns.
+**Test.** `TestTheTailOfASilentMachineEnds` fails if it returns.

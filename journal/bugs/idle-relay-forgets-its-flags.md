@@ -1,4 +1,4 @@
-# An idle relay forgets the flags that it had (open)
+# An idle relay forgets the flags that it had
 
 **Found by** fresh seeds of the seeded world, such as 940063.
 
@@ -9,12 +9,12 @@ A `synctest.Wait` before the kill mends that list too. It was not kept, since th
 
 **The true bug** takes two changes with no sample in between. The spool keeps only the date of its present flags, so the backlog from between counts under the label from before both.
 
-**Fix.** None yet. Both tries kept the last 64 sites and labels with their dates in the spool's state, and were undone.
+**Fix** (`spool/missedflags.go`). The spool keeps its last 64 sites and labels with their dates. When a source is first used after a start, it gets a spell for each that began after its last slot, before that of the present flags.
+A dead machine is not used, and so gets no term. If the flags are put back, the present spell begins at their date, and not at an older sample.
 
-1. A source got a spell with its first sample of each one's time. That mended the list. But the answer stayed wrong with three queues or three changes, and a write token left a needless hole.
-   Probably the term for the present flags began before those samples came.
-2. A live source got a spell for each that it had yet to reach, before that of the present flags. This was not finished, and never ran. It is the next thing to try.
+**What failed.**
 
-**A lead.** If the flags are put back while an older spell waits, `noteSpells` seems to begin the present one at a sample from before the change.
+1. A spell with the first sample of each one's time. With three queues, the term for the present flags began before those samples came.
+2. Spells from the slot of each change. Another source of the machine had a saved reading there, so the spell got a stand-in.
 
-**Test.** `idle-relay-forgets-when-its-flags-changed.list`, which now has the two changes, and is expected to fail.
+**Test.** `idle-relay-forgets-when-its-flags-changed.list` and `idle-relay-gets-its-label-back.list`.

@@ -8,4 +8,4 @@
 
 **Fix.** Undone: it adds no source without a sample.
 
-**Test.** `TestOpenASilentMachineGetsNoNewFlags` fails if it does.
+**Test.** `TestTheTailOfASilentMachineEnds` fails if it does.

@@ -8,4 +8,4 @@
 
 **Fix.** That mend is undone.
 
-**Test.** None of its own. `TestOpenASilentMachineGetsNoNewFlags` fails if the mend returns.
+**Test.** None of its own. `TestTheTailOfASilentMachineEnds` fails if the mend returns.

@@ -185,6 +185,7 @@ func New(cfg Config) *Relay {
 		exporter.KeepNames(cfg.Exporters, cfg.Spool)
 		r.resumePairLabels()
 		r.resumeSpellings()
+		cfg.Spool.Select(cfg.rulesByFlag())
 	}
 	r.listings = listings{lists: make([]targetList, len(cfg.Senders)), heard: map[instanceKey]map[string]*hearing{}}
 	r.namesakes, r.soundTo, r.leastRoom = map[instanceKey][]*instance{}, map[string]int64{}, leastRoom

@@ -102,6 +102,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		return err
 	}
 	d.setAside()
+	if err := d.endSilences(ctx); err != nil {
+		return err
+	}
 	d.learnSites()
 	d.adoptTargetNames()
 	d.noteGuesses()

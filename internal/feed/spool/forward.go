@@ -36,6 +36,7 @@ func (s *Spool) Forward(ctx context.Context, archive *client.Client) error {
 	group.Go(func() error { return s.keepReviewing(running, archive) })
 	group.Go(func() error { return s.auditKept(running, archive) })
 	group.Go(func() error { return s.keepTakingIn(running, archive) })
+	group.Go(func() error { return s.watchSilences(running, archive) })
 	group.Go(func() error { return s.inquire(running, archive) })
 	group.Go(func() error { return s.askAboutCollectors(running, archive) })
 	group.Go(func() error { return s.lookForRival(running, archive) })

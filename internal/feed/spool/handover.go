@@ -35,8 +35,8 @@ func (s *Source) cededIn(terms []client.Machine) (ceded []model.Span) {
 		if open || has && own.End == nil {
 			continue
 		}
-		for _, other := range terms[i].Streams {
-			open = open || listings.Answers(other.Target, s.Metric)
+		for name, other := range terms[i].Streams {
+			open = open || !isSilentTail(name) && listings.Answers(other.Target, s.Metric)
 		}
 		if open {
 			ceded = append(ceded, model.Span{From: *cmp.Or(own.End, &since), To: model.Forever})

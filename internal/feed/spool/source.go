@@ -191,6 +191,8 @@ type Source struct {
 	displaced []*displacement
 	// awaitsTakeIn says that readings have been saved since the archive was last asked to take the source in, if it is a substitute.
 	awaitsTakeIn bool
+	// hasCaughtUp says that it has the spells of all earlier flags; see missedflags.go.
+	hasCaughtUp bool
 	// confirmAt is the earliest time at which to compare ran with the listing again.
 	confirmAt time.Time
 	// quickened holds all entries, until the archive has the shorter interval, or the summed labels.

@@ -76,7 +76,9 @@ func (d description) applyTo(f *flags) {
 func (tx *Tx) noteSpells() {
 	s, now := tx.spool, tx.began.UnixMilli()
 	var begun map[uint64]*spell
-	for source := range tx.before {
+	used := sync.OnceValue(tx.slotsUsed)
+	for source, before := range tx.before {
+		s.catchUpOnFlags(source, before.Next, used)
 		n, present := len(source.spells), s.descriptionOf(source)
 		isNew := source.term == 0 && source.Start == 0
 		switch f := &source.applied; {
@@ -99,12 +101,12 @@ func (tx *Tx) noteSpells() {
 			continue
 		}
 		// Flags say nothing of the samples from before they were given.
-		ofFlags := source.term == 0 && len(source.spells) == 0 || source.applied.site != s.cfg.Site || source.applied.labels != s.labels
+		ofFlags := source.term == 0 && len(source.spells) == 0 || source.applied.site != s.cfg.Site || source.applied.labels != s.labels ||
+			s.hasOlderSpell(source) && !s.cfg.OwnMachine
 		if known, has := first[e.source]; (!has || e.time < known.time) && (!ofFlags || e.time >= s.flagsSince) {
 			first[e.source] = e
 		}
 	}
-	used := sync.OnceValue(tx.slotsUsed)
 	for _, id := range slices.Sorted(maps.Keys(begun)) {
 		source, next := s.sources[id], begun[id]
 		e, has := first[id]
@@ -233,6 +235,7 @@ func (s *Spool) dateFlags() {
 	}
 	if matters {
 		s.state.Flags, s.state.FlagsSince = sum, s.flagsSince
+		s.rememberFlags()
 	}
 }
 

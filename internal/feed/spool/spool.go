@@ -94,6 +94,8 @@ type Spool struct {
 	// substitutes has the sources that are such, and isDated says that the archive has [wire.DatedFeatures].
 	substitutes map[*Source]bool
 	isDated     bool
+	// selected is what [Spool.Select] was given.
+	selected map[string][]client.Rule
 	// renamed holds the archive's name for each machine whose own was in use.
 	renamed map[string]string
 	// labels is the checksum of the caller's, labelText their [ownFlag], and measured has the metrics whose greatest value is no flag.

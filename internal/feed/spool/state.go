@@ -29,6 +29,9 @@ type state struct {
 	Redeclared int64 `json:"redeclared,omitzero"`
 	// Unwanted has, by metric, the time in which the caller did not have a stream that the spool has fed.
 	Unwanted map[string][]client.Span `json:"unwanted,omitempty"`
+	// DatedFlags has a relay's last sites and labels, and Selected since when it has had each flag that selects metrics.
+	DatedFlags []datedFlags     `json:"dated_flags,omitempty"`
+	Selected   map[string]int64 `json:"selected,omitempty"`
 	// Flags is a checksum of the site and the labels, which it has had since FlagsSince.
 	Flags      uint64      `json:"flags,omitzero,string"`
 	FlagsSince int64       `json:"flags_since,omitzero"`

@@ -165,7 +165,7 @@ func (d *declarer) lostTails(was, listed []client.Machine) map[string]client.Str
 	for i := range was {
 		for name, s := range was[i].Streams {
 			s.End = cmp.Or(s.End, was[i].End, new(int64(model.MaxTime)))
-			if isUncounted(name, s) && *s.End > d.expired && len(livesOf(listed, name)) == 0 {
+			if isUncounted(name, s) && !isSilentTail(name) && *s.End > d.expired && len(livesOf(listed, name)) == 0 {
 				if earlier, has := lost[name]; has {
 					s.Waiting = cmp.Or(earlier.Waiting, earlier.History, earlier.Start)
 				}
