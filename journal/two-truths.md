@@ -22,11 +22,7 @@ The argument ends as soon as any program has been told: each is then an ordinary
 
 ## What the fourth version did not record
 
-**Which machines a relay feeds** (`TestOpenTheLabelsOfAFourthVersionsRelayAreTrustedAfterARestore`). Its declarations name no feeder, and its requests no program. So a backup is the same for a relay's machine
-that then got other labels, and for a machine of any other program that then died. Until the relay connects, the restored archive gets nothing else in either.
-
-We tried to doubt every machine without a feeder. The test's question was then refused. But neither that relay nor a user's program ever says that it has been heard, so questions by label would stay refused after
-every sample had come. The second vouch that ends this would rest on no more than the first. We undid it. A relay that is upgraded marks its machines.
+**Which machines a relay feeds.** Its declarations named no feeder. We tried to doubt every machine without one, but a user's program never says that it has been heard, so questions by label stayed refused. That relay no longer runs beside this version.
 
 **When its flags changed** (`TestOpenAnEarlierReleaseDoesNotDateItsFlags`). Of a declared machine, its spool has a checksum of the labels that were last applied. A start with others and no link leaves that as it is.
 So the spool is the same if the labels changed at a restart in its backlog, at the upgrade, or there and back.

@@ -295,6 +295,7 @@ func (d *declarer) adopt(source *Source) {
 	if source.siteUnknown = false; d.cfg.OwnMachine && machine.Feeder != "" {
 		d.feeders[source.Machine] = machine.Feeder
 	}
+	d.yieldToNewTerm(source, &machine)
 	source.site, source.term, source.recalled = machine.Site, machine.Term, recalled{}
 	if len(source.stranded) > 0 && !slices.Equal(betweenTerms(lives), source.between) || originOf(lives) < source.Start {
 		d.doubtArchive() // kept facts may have been admitted too

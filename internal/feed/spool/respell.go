@@ -189,7 +189,7 @@ func (d *declarer) changeOf(listed *client.Machine, r *respelling) client.Machin
 func (d *declarer) hasName(ctx context.Context, r *respelling) (bool, error) {
 	source := &r.family[0]
 	d.mu.Lock()
-	mayShare := slices.ContainsFunc(d.state.StandIns, func(in standIn) bool { return in.Local == source.local && d.knownEnd(in) == 0 })
+	mayShare := d.mayShareName(source)
 	d.mu.Unlock()
 	hasWon := source.savedEpoch != 0 && !slices.ContainsFunc(r.family, func(s Source) bool { return s.disputed != 0 || s.suspected })
 	switch wait := time.Until(time.UnixMilli(r.noted-d.Correction())) + source.step()*3/2; {

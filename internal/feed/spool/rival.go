@@ -48,8 +48,12 @@ func (s *Source) isLive() bool {
 // yield holds back an epoch whose first reading is of time t, for a step after that. By then a
 // machine that has the name already has sent its reading of that slot, and so keeps the name.
 func (s *Spool) yield(source *Source, t int64) {
-	wait := min(time.Until(time.UnixMilli(t))+source.step(), 3*source.step())
-	if wait <= 0 {
+	s.holdEpoch(source, min(time.Until(time.UnixMilli(t))+source.step(), 3*source.step()))
+}
+
+// holdEpoch holds back a source's present epoch for at least some time.
+func (s *Spool) holdEpoch(source *Source, wait time.Duration) {
+	if wait <= max(time.Until(source.yieldUntil), 0) {
 		return
 	}
 	source.yieldUntil = time.Now().Add(wait)
