@@ -30,7 +30,7 @@ func (s *Spool) Select(rules map[string][]client.Rule) {
 		if known, was := s.state.Selected[flag]; was || s.state.Selected == nil {
 			since[flag] = known
 		} else {
-			since[flag] = s.opened.UnixMilli()
+			since[flag] = s.openedAt()
 		}
 	}
 	if s.selected = rules; !maps.Equal(since, s.state.Selected) {

@@ -119,7 +119,7 @@ func (s *Spool) dateStreams() {
 	if s.cfg.Limits == nil {
 		return
 	}
-	now, unwanted := s.opened.UnixMilli(), map[string][]client.Span{}
+	now, unwanted := s.openedAt(), map[string][]client.Span{}
 	for _, source := range s.byName {
 		if _, isDone := unwanted[source.Metric]; isDone || source.target != nil || source.isAside() {
 			continue
