@@ -85,11 +85,8 @@ func (c *relayCmd) configure(log *slog.Logger) error {
 	} else if err := localuser.Check(c.AllowUser); err != nil {
 		return fmt.Errorf("%w, or give the relay a --secret-file", err)
 	}
-	dir, err := c.folder("relay")
-	if err != nil {
-		return err
-	}
-	c.cfg.Guests, err = localuser.GuestsOf(dir, c.AllowUser)
+	guests, err := localuser.GuestsOf(c.AllowUser)
+	c.cfg.Guests = guests
 	return err
 }
 

@@ -92,7 +92,7 @@ func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 	if cfg.Resources, err = node.TuneProcess(); err != nil {
 		return err
 	}
-	if cfg.Guests, err = localuser.GuestsOf(c.Data, c.AllowUser); err != nil {
+	if cfg.Guests, err = localuser.GuestsOf(c.AllowUser); err != nil {
 		return err
 	}
 	return node.Serve(ctx, cfg)

@@ -1,16 +1,10 @@
 package localuser
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"os/user"
-	"path/filepath"
 	"slices"
 	"strconv"
-
-	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
 // Guests are the users that a program admits besides its own and root. The zero value has none.
@@ -22,16 +16,8 @@ type Guests struct {
 // Everyone admits all users.
 var Everyone = Guests{everyone: true}
 
-const (
-	// privateFile is in each folder whose program has always kept other users out.
-	privateFile = "private"
-	// lockFile is in each folder that a node or a relay has used.
-	lockFile = "lock"
-)
-
-// GuestsOf returns those of the program that is about to open a folder. Each name is a user's, a number, or "all".
-// If there are no names, a folder whose program used to admit everyone still does, so that no sender is locked out.
-func GuestsOf(dir string, names []string) (Guests, error) {
+// GuestsOf returns the guests that have some names. Each name is a user's, a number, or "all".
+func GuestsOf(names []string) (Guests, error) {
 	guests := Guests{everyone: slices.Contains(names, "all")}
 	for _, name := range names {
 		if name == "all" {
@@ -43,21 +29,7 @@ func GuestsOf(dir string, names []string) (Guests, error) {
 		}
 		guests.ids = append(guests.ids, id)
 	}
-	lacks := func(name string) bool {
-		_, err := os.Stat(filepath.Join(dir, name))
-		return errors.Is(err, fs.ErrNotExist)
-	}
-	switch {
-	case !lacks(privateFile):
-		return guests, nil
-	case !lacks(lockFile):
-		guests.everyone = guests.everyone || len(names) == 0
-		return guests, nil
-	}
-	if err := vfs.OS.MkdirAll(dir); err != nil {
-		return Guests{}, fmt.Errorf("%w: name a folder that this user can write", err)
-	}
-	return guests, vfs.WriteFile(vfs.OS, filepath.Join(dir, privateFile), nil)
+	return guests, nil
 }
 
 func idOf(name string) (int, error) {
