@@ -40,3 +40,6 @@ every agent all its readings. I undid it. The agent still logs the difference.
 
 **The fourth attempt** has [a witness](../witnessed-time.md). `TestAnAgentWhoseClockIsWrongGoesByTheWitnessedTime` and `TestWhatAWrongClockStampedBeforeTheFirstLinkDoesNotCount` fail without it.
 [What stays](../two-truths/clocks-without-a-witness.md).
+
+**A sender that is behind** shows in the `Date` of its replies, if the relay has its address. Its samples are then retracted like a fast sender's (`relay/behind.go`). We did not move them to the right time: a retry after the offset
+had changed would be stored twice. `TestSamplesFromASenderWhoseClockIsBehindDoNotCount` also has four cases that must cost nothing. A sender that is behind by more than an interval, or 30 s, has no sample count until its clock is set.

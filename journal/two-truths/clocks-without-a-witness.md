@@ -7,10 +7,11 @@
 | An agent's clock is wrong from its boot, and is set right or rebooted before its first link | Its clock was right, and the machine took those readings at those times | A link, or a time service there |
 | It is off by under 30 s until its first link, or by more only in an earlier run | It was right, and has drifted or been set since | The same |
 | A relay's sender is 5 s behind, and the relay cannot ask it | The sender is right, and its queue takes 5 s | Giving the relay the sender's address |
+| A relay and its sender share a clock that is behind, and the archive's time has no witness | The nodes are ahead | A time service on the nodes |
 | A program sends readings with times from a wrong clock | It sends the true readings of those times, a little late | That program's clock. The times are its statement |
 | A relay without a link is 40 s behind its right sender. Its machine reboots, and the clock is then right | The relay was right, the sender 40 s ahead, and the reboot took 40 s longer | A link before the reboot. Afterwards, taking the retraction back |
 
-In the first six, the readings are shifted and complete. To doubt them would cost the plain history all its readings, which [we tried twice](../bugs/steadily-fast-clock-shifts-readings.md).
+In the first seven, the readings are shifted and complete. To doubt them would cost the plain history all its readings, which [we tried twice](../bugs/steadily-fast-clock-shifts-readings.md).
 In the last, true samples are retracted and stay stored. To keep them would make a fast sender's figures complete.
 
 A difference of up to a second, or for a sender of up to an interval, is ordinary skew, and is left alone.

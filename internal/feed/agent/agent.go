@@ -66,6 +66,7 @@ func (a *Agent) Run(ctx context.Context) {
 	// from the name: the readings of two clones must differ, or neither would learn of the other.
 	share := rand.Float64() / 4
 	last := a.awaitComparison(ctx)
+	ready := a.now().Wall
 	a.Announce(model.Floor(last, int64(a.Period)) + int64(a.Period) + int64(share*float64(a.Period)))
 	for ctx.Err() == nil {
 		now, period := a.now().Wall, int64(a.pace())
@@ -77,7 +78,7 @@ func (a *Agent) Run(ctx context.Context) {
 		}
 		last = model.Floor(now, period)
 		reapOrphans()
-		a.Tick(ctx, last+phase)
+		a.Tick(ctx, max(last+phase, min(ready, now))) // the first may have waited
 	}
 }
 

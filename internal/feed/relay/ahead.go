@@ -22,13 +22,19 @@ const (
 	retractionStep = time.Minute
 )
 
+// allowedSkew returns how far a sender's clock may be off, once the archive's time is known. A sample that is off by over an
+// interval takes the place of another.
+func (r *request) allowedSkew() int64 {
+	return min(ordinarySkew.Milliseconds(), max(r.interval, leastSkew.Milliseconds()))
+}
+
 // doubtSamplesAhead retracts the time of the samples that have come too early to be true.
 func (f *feed) doubtSamplesAhead() {
 	f.tx.FollowClock(f.source)
 	archive, known := f.tx.ArchiveTime()
 	now, hold, skew := f.now, cadence.Hold(f.interval), ordinarySkew.Milliseconds()
-	if known { // a sample that is over an interval ahead takes the place of another
-		now, skew = max(now, archive), min(skew, max(f.interval, leastSkew.Milliseconds()))
+	if known {
+		now, skew = max(now, archive), f.allowedSkew()
 	}
 	if f.tx.IsArchiveTimeRight() {
 		now = archive

@@ -23,6 +23,7 @@ const listAddress = "list"
 // listings is what the senders' lists have shown, and which of their targets have been heard. Only transactions use it.
 type listings struct {
 	lists []targetList
+	lags  lags
 	// heard has the targets of each job and instance, and newest is the time of the latest report of any.
 	heard  map[instanceKey]map[string]*hearing
 	newest int64

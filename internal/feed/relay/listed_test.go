@@ -26,11 +26,15 @@ type listingSender struct {
 	external, filters, rule string
 	targets                 []map[string]any
 	isDown                  bool
+	date                    time.Time // if set, its clock shows this
 }
 
 func (l *listingSender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	l.Lock()
 	defer l.Unlock()
+	if !l.date.IsZero() {
+		w.Header().Set("Date", l.date.UTC().Format(http.TimeFormat))
+	}
 	config := fmt.Sprintf("global: {evaluation_interval: 1m, external_labels: {%s}}\nremote_write: [{url: 'http://relay', write_relabel_configs: [%s]}]", l.external, l.filters)
 	rule := map[string]any{"name": "jobs", "query": l.rule, "type": map[bool]string{true: "recording", false: "alerting"}[l.rule != ""]}
 	data := map[string]any{"yaml": config, "activeTargets": l.targets, "groups": []any{map[string]any{"rules": []any{rule}}}}

@@ -80,6 +80,7 @@ func (r *request) spoolDelivery(d *delivery) (wake int64) {
 	f.open()
 	f.standForTargets()
 	f.doubtSamplesAhead()
+	f.doubtSamplesBehind()
 	switch {
 	case d.machine == r.Unnamed && len(d.arrivals) == 0:
 	case d.rule.Sum:
