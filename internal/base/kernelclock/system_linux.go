@@ -22,6 +22,6 @@ func System() (s State) {
 	}
 	var discipline unix.Timex
 	state, err := unix.Adjtimex(&discipline)
-	s.Synchronised = err == nil && state != unix.TIME_ERROR && int64(discipline.Maxerror) < time.Second.Microseconds()
+	s.Synchronised = err == nil && state != unix.TIME_ERROR && time.Duration(discipline.Maxerror)*time.Microsecond < time.Second
 	return s
 }

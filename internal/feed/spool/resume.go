@@ -57,7 +57,8 @@ func (d *declarer) planResumptions(asks []*ask) error {
 			}
 			// An agent's next scrape may come before the term does.
 			next := max(source.Next, source.firstSlotAfter(source.touched))
-			if byID[source.id] = a; change.Target != nil && d.cfg.OwnMachine && next < d.Spool.now()+2*d.lead.Milliseconds() {
+			byID[source.id] = a
+			if change.Target != nil && d.cfg.OwnMachine && next < d.Spool.now()+2*d.lead.Milliseconds() {
 				d.offerResumption(a, source, next, source.target)
 			}
 			for _, seen := range source.seen {

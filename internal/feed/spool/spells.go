@@ -226,7 +226,8 @@ func (tx *Tx) crossChanges() {
 func (s *Spool) dateFlags() {
 	s.resumeCorrection()
 	sum := labelSum(map[string]string{s.cfg.Site: s.labelText})
-	if s.flagsSince = s.openedAt(); sum == s.state.Flags {
+	s.flagsSince = s.openedAt()
+	if sum == s.state.Flags {
 		s.flagsSince = min(s.flagsSince, s.state.FlagsSince)
 	}
 	matters := s.labels != 0 || s.state.Flags != 0

@@ -36,7 +36,7 @@ type state struct {
 	Flags      uint64      `json:"flags,omitzero,string"`
 	FlagsSince int64       `json:"flags_since,omitzero"`
 	Refused    toldRefused `json:"refused,omitzero"`
-	// Correction is that of the clock, while there is one.
+	// Correction is what the spool adds to the machine's clock, if anything.
 	Correction keptCorrection `json:"correction,omitzero"`
 	// ForbiddenSite is the spool's, while its token is known not to be for that.
 	ForbiddenSite string `json:"forbidden_site,omitempty"`
