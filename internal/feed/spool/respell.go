@@ -41,6 +41,8 @@ type respelling struct {
 	isRetiring bool
 	// standIn is the term that the spell's readings need, if the listed one of their time will not do.
 	standIn *client.Machine
+	// follows is the stand-in in whose time the spell begins, if any. Until its end, that has what the spell is a change of.
+	follows *client.Machine
 }
 
 // respell finds places for the spells of the copies' machines that are listed.
@@ -110,6 +112,7 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 	if r.adds && !d.cfg.OwnMachine && r.next == nil && r.from == family[0].Tick(d.flagsSince) { // a lost spool may have used the slot in which this one began
 		r.from = max(r.from, d.flagsSince)
 	}
+	r.follows = d.standInAt(latest.Name, r.from)
 	r.entry, r.differs = d.changeOf(latest, r), r.site != r.old.site || r.own != r.old.own || labelSum(readOwn(r.labels)) != r.old.labels
 	if latest.End != nil && r.from >= *latest.End {
 		d.awaitReturn(r, *latest.End)
@@ -166,6 +169,44 @@ func (d *declarer) otherChanges(latest *client.Machine, family []Source) map[str
 
 // changeOf returns the entry of the term that a spell needs after a listed one. It has neither a site nor labels if that will do.
 func (d *declarer) changeOf(listed *client.Machine, r *respelling) client.Machine {
+	if r.follows == nil || timeOf(listed).From >= *r.follows.End {
+		return d.changeFrom(listed, r)
+	}
+	before := *listed
+	before.Site, before.Labels = r.follows.Site, maps.Clone(r.follows.Labels)
+	if name := listed.Labels[SharedNameLabel]; name != "" { // which a stand-in lacks
+		before.Labels[SharedNameLabel] = name
+	}
+	entry := d.changeFrom(&before, r)
+	if entry.Labels == nil {
+		entry.Labels = before.Labels
+	}
+	if maps.Equal(entry.Labels, listed.Labels) {
+		entry.Labels = nil
+	}
+	entry.Site = cmp.Or(entry.Site, before.Site)
+	if entry.Site == listed.Site {
+		entry.Site = ""
+	}
+	return entry
+}
+
+// standInAt returns the site, the labels and the end of the term whose stand-in has all of a machine's readings of time t, or nil.
+func (d *declarer) standInAt(machine string, t int64) *client.Machine {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, p := range slices.Backward(d.displaced[machine]) {
+		if p.IsWhole && *p.Start <= t && t < *p.End {
+			term := p.lostTerm()
+			term.End = p.End
+			return &term
+		}
+	}
+	return nil
+}
+
+// changeFrom returns the entry that applies a spell's change to the site and the labels of a term.
+func (d *declarer) changeFrom(listed *client.Machine, r *respelling) client.Machine {
 	entry, source := client.Machine{Name: listed.Name, Term: listed.Term + 1}, &r.family[0]
 	if r.site != r.old.site && r.site != listed.Site && (listed.Site == source.site || listed.Site == r.old.site) {
 		entry.Site = r.site
