@@ -11,6 +11,9 @@ type Wait struct {
 // UnknownArchive stands for the id of an archive that producers of an earlier release fed. Any restore ends a wait for it.
 const UnknownArchive = "unknown"
 
+// SharedName is the label that holds a machine's own name, if it was declared under another.
+const SharedName = "shared_name"
+
 // StandsFor is the label of a stand-in that holds the name of the machine for which it stands.
 const StandsFor = "stands_for"
 

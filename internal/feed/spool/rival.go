@@ -27,7 +27,7 @@ import (
 
 const (
 	// SharedNameLabel holds a machine's own name, if it was declared under another.
-	SharedNameLabel = "shared_name"
+	SharedNameLabel = wire.SharedName
 	// MaybeDoubleLabel is set if that may be the very machine that has the name.
 	MaybeDoubleLabel = wire.MaybeDouble
 )
