@@ -34,8 +34,10 @@ type recovery struct {
 	// writeToken says that the spool may date none of the past, and producer is its client.
 	writeToken bool
 	producer   *client.Client
-	origin     int64
-	file       *bytes.Buffer
+	// link is the producer's. If it refuses all backdating, as nodes do before their upgrade, lost terms wait for their file.
+	link   feedtest.Link
+	origin int64
+	file   *bytes.Buffer
 }
 
 // newRecovery has the first two slots saved and backed up.
@@ -69,6 +71,8 @@ func (r *recovery) found(t *testing.T) {
 		r.must(err)
 		feedtest.ForbidBackdating(t, r.archive)
 	}
+	r.link.Via = client.NewTransport(config.TLS)
+	config.TLS, config.Transport = nil, &r.link
 	r.producer = connect()
 }
 
@@ -334,7 +338,22 @@ var recoveries = map[string]func(*recovery){
 		r.await("xxxxx")
 		r.expectTerms(want)
 	},
+	"terms that are too old to date wait under their own labels": func(r *recovery) {
+		r.amend(client.Machine{Term: 2, Since: r.at(2), Labels: map[string]string{"gpu": "a100"}})
+		r.amend(client.Machine{Term: 3, Since: r.at(4), Labels: map[string]string{"gpu": "l4"}})
+		r.relists(2, 3)
+		r.cutOff(4)
+		want := r.terms()
+		r.lose()
+		r.expectUnder("l4", 4, 0, 1)
+		r.expectUnder("a100", 3, 0, 1)
+		r.expectUnder("", 3, 0, 0)
+		r.must(r.archive.SetBackdating(r.Context(), client.Day))
+		r.await("xxxxx")
+		r.expectTerms(want)
+	},
 	"a backlog never counts under the labels of another term": func(r *recovery) {
+		r.link.RefusesBackdating.Store(true)
 		r.amend(client.Machine{Term: 2, Since: r.at(2), Labels: map[string]string{"gpu": "a100"}})
 		r.amend(client.Machine{Term: 3, Since: r.at(3), Labels: map[string]string{"gpu": "l4"}})
 		r.relists()
@@ -351,6 +370,7 @@ var recoveries = map[string]func(*recovery){
 		r.expectUnder("", 2, 0, 0)
 	},
 	"unsaved readings of a term that is over wait for it, also over a restart": func(r *recovery) {
+		r.link.RefusesBackdating.Store(true)
 		r.amend(client.Machine{Term: 2, Since: r.at(2), Labels: map[string]string{"gpu": "a100"}})
 		r.amend(client.Machine{Term: 3, Since: r.at(4), Labels: map[string]string{"gpu": "l4"}})
 		r.relists(2)
@@ -412,12 +432,12 @@ var recoveries = map[string]func(*recovery){
 			return
 		}
 		waittest.Eventually(r, "word that readings wait", func() bool {
-			return len(r.terms()) == 1 && r.terms()[0].Streams["jobs"].Waiting != nil
+			return len(r.terms()) == 2 && r.terms()[0].Streams["jobs"].Waiting != nil
 		})
-		r.amend(client.Machine{Term: 2, Since: r.at(2), Streams: map[string]client.Stream{"jobs": {History: r.at(2)}}})
-		r.await("  xx")
+		r.amend(client.Machine{Streams: map[string]client.Stream{"jobs": {History: r.at(0)}}})
+		r.await("xxxx")
 		want[1].End = nil
-		r.expectTerms(want[1:2])
+		r.expectTerms(want[:2])
 	},
 	"any token gives back a term that began after the backup": func(r *recovery) {
 		r.origin = model.Ceil(time.Now().UnixMilli(), period) + period

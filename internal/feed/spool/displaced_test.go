@@ -100,6 +100,7 @@ func TestUnsavedReadingsOutlastATermThatCannotBeGivenBack(t *testing.T) {
 func TestAWaitForLostTermsEndsOnceTheyCannotBeGivenBack(t *testing.T) {
 	t.Parallel()
 	r := newRecovery(t, false, true)
+	r.link.RefusesBackdating.Store(true)
 	r.relabel(2, 2, "a100")
 	r.relabel(3, 4, "l4")
 	r.relists(2)

@@ -12,6 +12,7 @@ import (
 func TestALostTailStaysAHoleWhileItsMachineWaitsForTerms(t *testing.T) {
 	t.Parallel()
 	r := newRecovery(t, false, true)
+	r.link.RefusesBackdating.Store(true)
 	tail := client.Stream{Period: period, Waiting: r.at(1), Start: r.at(2), End: r.at(2), Target: &client.Target{Profile: []client.Rule{{Metric: "y"}}}}
 	r.amend(client.Machine{Streams: map[string]client.Stream{"target/node" + wire.UncountedInfix + "0123abcd": tail}})
 	r.relabel(2, 2, "a100")

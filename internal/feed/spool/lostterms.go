@@ -19,7 +19,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// No term can be put between two others. So if one is lost that only an administrator can give back, its machine must not begin a
+// No term can be put between two others. So if one is lost that the token can in no way give back, as at another site, its machine must not begin a
 // later one. All its readings wait, and each lost term has a stand-in, which ends once the term is listed again.
 
 // LostTermsFile, in the spool's folder, has the declaration for which readings wait, if any do.

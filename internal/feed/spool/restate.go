@@ -12,8 +12,8 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// What the archive has lost of a machine's listing is declared again as it was. If the spool's token may not begin a term
-// in the past, the present one begins now, and its earlier time is a tail until an administrator admits it.
+// What the archive has lost of a machine's listing is declared again as it was. If the spool's token may not date a term
+// that far back, the term's past is a tail until it is admitted; see waitingterms.go.
 // See lostterms.go and displaced.go for where that would not do.
 
 // restate declares again the terms that the listing of the copies' machines has lost, and has the sources retract what it has.
@@ -197,7 +197,12 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 		}
 		return d.restateTerms(ctx, machine, l)
 	}
-	if known && (client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeForbidden)) && d.needsAdministrator(l) {
+	if client.HasCode(err, client.CodeForbidden) {
+		if isTaken, err := d.restateAsWaiting(ctx, exact[len(exact)-len(l.terms):], l); isTaken || err != nil {
+			return err
+		}
+	}
+	if known && client.HasCode(err, client.CodeForbidden) && d.needsAdministrator(l) {
 		free, err := d.freeFrom(ctx, &latest)
 		if err != nil {
 			return err

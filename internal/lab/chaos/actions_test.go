@@ -58,6 +58,7 @@ var actions = []action{
 	{"second", 0, anyFeeder, onFeeder((*federation).addSecond)},
 	{"small-spool", 0, anyFeeder + " 1KiB|1KiB|4KiB", func(f *federation, a []string) { f.shrinkSpool(f.feeder(a[0]), a[1]) }},
 	{"flag-site", 0, anyFeeder + " ayr|bute|troon", func(f *federation, a []string) { f.moveSite(f.feeder(a[0]), a[1]) }},
+	{"backdating", 0, "0s|30s", func(f *federation, a []string) { f.limitBackdating(a[0]) }},
 	{"fill-quota", 0, "", func(f *federation, _ []string) { f.fillQuota() }},
 	{"free-quota", 0, "", func(f *federation, _ []string) { f.freeQuota() }},
 	{"twins", 0, "", beforeRelay(func(p *feeder, _ []string) { p.senders = []*prometheus{{replica: "a"}, {replica: "b"}} })},

@@ -184,7 +184,7 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 			return nil, err
 		}
 	}
-	return a, f.checkMarks(ctx, node, q, a)
+	return a, cmp.Or(f.checkNaming(q, a), f.checkMarks(ctx, node, q, a))
 }
 
 func (f *federation) checkSeries(q client.Query, inventory uint64, series *client.Series, name string, g group) error {

@@ -34,7 +34,9 @@ type federation struct {
 	founders int
 	// credentials is their folder, if the cluster has tokens. Agents and relays then have their sites' write tokens.
 	credentials string
-	urls        []string
+	// backdating is how far back those may date, if the operator has changed that.
+	backdating string
+	urls       []string
 	// nodes has a client for each founder, which tries once.
 	nodes []*client.Client
 	// faulty is set from a fault of a node until it is healed.
@@ -79,6 +81,8 @@ type federation struct {
 	questions   []client.Query
 	expressions []string
 	cells       map[cellKey]cell
+	// answered has the last answer to each question, since the archive last lost or dropped anything.
+	answered map[string]answered
 	// correcting is set while producers may correct the past by themselves, as a new one does that had no link.
 	correcting bool
 	// checked counts the cells that were held against the truth.
@@ -91,7 +95,8 @@ func newFederation(folder string) *federation {
 	return &federation{
 		world: newWorld(1, folder), founders: 3, byName: map[string]*machine{}, feeders: map[string]*feeder{},
 		exporters: map[string]*exporter{}, changed: map[*machine]bool{}, cells: map[cellKey]cell{}, histories: map[string]*history{},
-		nights: map[string]*backup{},
+		answered: map[string]answered{},
+		nights:   map[string]*backup{},
 	}
 }
 
@@ -177,6 +182,15 @@ func (f *federation) found() {
 		create(site, site)
 	}
 	create(roaming, all...)
+	if f.backdating != "" {
+		f.limitBackdating(f.backdating)
+	}
+}
+
+// limitBackdating shortens the span of write tokens, so that their earlier time waits for the operator.
+func (f *federation) limitBackdating(span string) {
+	f.backdating = span
+	f.operate("token", "backdating", span)
 }
 
 func (f *federation) secure() {
@@ -351,9 +365,10 @@ func (f *federation) healAll() {
 	}
 }
 
-// settle waits for all that was not lost up to some time. No administrator admits readings, except to show that a failure is for want of that.
+// settle waits for all that was not lost up to some time. Unless the span for backdating has been shortened, no administrator admits
+// readings, except to show that a failure is for want of that.
 func (f *federation) settle(within time.Duration, until int64) {
-	admits, lastResort := false, time.Now().Add(within-time.Minute)
+	admits, lastResort := f.backdating != "", time.Now().Add(within-time.Minute)
 	f.eventually(within, func(ctx context.Context) error {
 		f.doubtPauses()
 		f.noteStandIns()

@@ -103,6 +103,7 @@ func (f *federation) fallBack(b *backup) {
 	f.base, f.restored, f.correcting = b, nil, true
 	f.forgetExpired()
 	f.corrected()
+	clear(f.answered)
 	for _, p := range f.feeders {
 		p.replaced = p.replaced || p.spoolMade > b.began
 		for _, m := range p.machines {
@@ -198,6 +199,7 @@ func (f *federation) restore(b *backup) {
 	}
 	f.restored, f.correcting, f.sound = append(f.restored, b), true, now()
 	f.corrected()
+	clear(f.answered)
 	f.regain(b)
 }
 
