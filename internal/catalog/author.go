@@ -17,7 +17,7 @@ import (
 type Author struct {
 	// Token is the name of the author's token.
 	Token string
-	// Sites are those of a write token. An administrator has none.
+	// Sites has the sites of a write token. An administrator has none.
 	Sites []string
 }
 

@@ -38,7 +38,8 @@ func (d *Draft) lateSources(terms []*Machine) (late []lateness) {
 			}
 			l := lateness{Source: s, described: s.life().Intersect(past), opened: s.admittedLife().Intersect(past)}
 			if was, had := before.Source(s.Metric); had {
-				if l.opened = beyond(l.opened, was.admittedLife()); s.countsHolesLike(was.Stream) {
+				l.opened = beyond(l.opened, was.admittedLife())
+				if s.countsHolesLike(was.Stream) {
 					l.described = cover(beyond(l.described, was.life()), l.opened)
 				}
 			}
@@ -103,7 +104,8 @@ func (d *Draft) noteLate(changed map[string][]*Machine) {
 				if l.Machine != terms[i] {
 					continue
 				}
-				if c.Metric = ""; c.Empty() {
+				c.Metric = ""
+				if c.Empty() {
 					c.Metric = d.metricName(l.Metric)
 				}
 				c.Span = cover(c.Span, l.described)

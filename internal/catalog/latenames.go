@@ -118,7 +118,8 @@ func (s *Catalog) LateAmong(names, matchers Matchers, span model.Span) (named wi
 		}
 	})
 	named.ID, named.Kind, named.From, named.To, named.Made = all.id, wire.Late, all.From, all.To, all.made
-	if named.Machines = s.countMachines(bySlice); all.metric != 0 {
+	named.Machines = s.countMachines(bySlice)
+	if all.metric != 0 {
 		named.Metric = s.MetricName(all.metric)
 	}
 	return named, len(bySlice) > 0

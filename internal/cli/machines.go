@@ -28,7 +28,7 @@ type machinesCmd struct {
 	Change      machinesChangeCmd      `cmd:"" help:"Begin a new term of machines: change their site, labels, periods, holds or limits."`
 	Silent      machinesSilentCmd      `cmd:"" help:"List the sources that have been silent for a given time."`
 	Retire      machinesRetireCmd      `cmd:"" help:"Set the end of machines, after which nothing is expected of them."`
-	Admit       machinesAdmitCmd       `cmd:"" help:"Take in the readings that agents and relays hold from before a declaration."`
+	Admit       machinesAdmitCmd       `cmd:"" help:"Take in the readings that are too old for an agent's or a relay's token to date."`
 	Hold        machinesHoldCmd        `cmd:"" help:"Give holds to streams that have none, so that their levels are known."`
 	DoubtPauses machinesDoubtPausesCmd `cmd:"" help:"Let a term with a shortened hold take writes that state none, at the price of its pauses."`
 	Reset       machinesResetCmd       `cmd:"" help:"Free machines that a wrong clock has stuck in the future."`

@@ -6,6 +6,6 @@
 
 **Cause.** A scrape is stored once, in one term. The spool sends what the listed term allows at once, so that the other metrics need no administrator.
 
-**Fix.** None yet. Holding whole scrapes back would make all the target's metrics wait for `machines admit`. The added ones need a target of their own that can be admitted.
+**Fix.** A write token may now [date the term](../a-sites-own-past.md), so the target resumes at the change. Beyond the span of seven days the hole stays.
 
-**Test.** `TestOpenAWriteTokensAddedMetricsCountOnlyFromTheirTerm`, which is expected to fail.
+**Test.** `TestAWriteTokensAddedMetricsCountFromTheirFirstScrape`.

@@ -23,7 +23,8 @@ func Admissions(machines []wire.Machine) []wire.Machine {
 				continue
 			}
 			early := *stream.Waiting < *cmp.Or(stream.History, stream.Start)
-			if entry.Streams[metric] = (wire.Stream{}); early {
+			entry.Streams[metric] = wire.Stream{}
+			if early {
 				entry.Streams[metric] = wire.Stream{History: stream.Waiting}
 			}
 			if resumes, ended := ResumesFrom(machines, i, metric); ended != 0 && ended <= *stream.Waiting {
@@ -34,7 +35,8 @@ func Admissions(machines []wire.Machine) []wire.Machine {
 				}
 				own := entry.Streams[metric]
 				own.Since = new(max(resumes, *stream.Waiting))
-				if entry.Streams[metric] = own; *own.Since >= m.SinceOf(stream) { // the machine had other labels then
+				entry.Streams[metric] = own
+				if *own.Since >= m.SinceOf(stream) { // the machine had other labels then
 					delete(entry.Streams, metric)
 				}
 				continue

@@ -78,7 +78,8 @@ func (a *authority) author(s *inventory.Snapshot) (author catalog.Author) {
 		return author
 	}
 	token, _ := s.Token(*a)
-	if author.Token = token.Name; token.Role != inventory.Admin {
+	author.Token = token.Name
+	if token.Role != inventory.Admin {
 		author.Sites = append([]string{}, token.Sites...)
 	}
 	return author
