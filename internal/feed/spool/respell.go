@@ -112,8 +112,11 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 	if r.adds && !d.cfg.OwnMachine && r.next == nil && r.from == family[0].Tick(d.flagsSince) { // a lost spool may have used the slot in which this one began
 		r.from = max(r.from, d.flagsSince)
 	}
-	r.follows = d.standInAt(latest.Name, r.from)
-	r.entry, r.differs = d.changeOf(latest, r), r.site != r.old.site || r.own != r.old.own || labelSum(readOwn(r.labels)) != r.old.labels
+	r.differs = r.site != r.old.site || r.own != r.old.own || labelSum(readOwn(r.labels)) != r.old.labels
+	if r.differs { // or else that stand-in goes on
+		r.follows = d.standInAt(latest.Name, r.from)
+	}
+	r.entry = d.changeOf(latest, r)
 	if latest.End != nil && r.from >= *latest.End {
 		d.awaitReturn(r, *latest.End)
 		return nil, nil
