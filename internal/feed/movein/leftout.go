@@ -71,7 +71,8 @@ func (j *job) termsOf(o *outlet, stands func(*home) bool) []client.Machine {
 		terms[i].Streams = map[string]client.Stream{}
 		for _, h := range homes {
 			if s := h.Stream; h.term == max(terms[i].Term, 1) && stands(h) {
-				if s.Target = (&client.Target{Labels: o.stream.Target.Labels, Profile: h.Target.Profile}); h.closes != 0 {
+				s.Target = &client.Target{Labels: o.stream.Target.Labels, Profile: h.Target.Profile}
+				if h.closes != 0 {
 					s.End = new(h.takes().To)
 				}
 				terms[i].Streams[h.name] = s
