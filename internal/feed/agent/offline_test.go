@@ -173,12 +173,10 @@ func TestReadingsCountAtTheSiteWhereTheyWereTaken(t *testing.T) {
 	})
 }
 
-// expectStillOpen waits for all to be sent and admitted. A metric's total at a tick must then have wider bounds than it should.
+// expectStillOpen waits for all to be sent. A metric's total at a tick must then have wider bounds than it should.
 func (s *scraper) expectStillOpen(metric string, tick int, right, present [2]float64) {
 	s.Helper()
-	time.Sleep(20 * time.Second)
-	s.admit()
-	time.Sleep(20 * time.Second)
+	time.Sleep(40 * time.Second)
 	var err error
 	if got := (&logged{scraper: s}).bounds(metric, "")[tick]; got != right {
 		err = fmt.Errorf("the bounds are %v", got)

@@ -12,7 +12,6 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
-	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -110,11 +109,12 @@ func (l *life) disturb() {
 
 func TestBoundsHoldWhatAMachineReallyDid(t *testing.T) {
 	t.Parallel()
-	cluster := nodetest.Start(t, 3)
+	clusters, writer := feedtest.StartWithWriter(t, 1)
 	for n := range *lives {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			t.Parallel()
-			m := &machine{t: t, cluster: cluster, config: spool.Config{Dir: t.TempDir(), Limits: limits(9)}, trustShutdowns: n%2 == 1}
+			m := &machine{t: t, cluster: clusters[0], config: spool.Config{Dir: t.TempDir(), Limits: limits(9)}, trustShutdowns: n%2 == 1}
+			m.link.Via = writer
 			m.origin = model.Floor(time.Now().UnixMilli()-3*model.Hour, period)
 			if n%3 == 0 {
 				m.config.Limit = 400

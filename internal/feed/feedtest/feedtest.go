@@ -46,7 +46,10 @@ type Link struct {
 }
 
 // Redirect leads the link to another archive, as a restore into a new cluster does.
-func (l *Link) Redirect(url string) { l.host.Store(new(strings.TrimPrefix(url, "http://"))) }
+func (l *Link) Redirect(url string) {
+	_, host, _ := strings.Cut(url, "://")
+	l.host.Store(&host)
+}
 
 // RoundTrip implements [http.RoundTripper].
 func (l *Link) RoundTrip(r *http.Request) (*http.Response, error) {

@@ -11,9 +11,9 @@ import (
 
 // Secured is an archive with tokens, for a test in virtual time.
 type Secured struct {
-	// Writer has a write token for the site "ayr", and uses the Link. So does LinkedAdmin, with an administrator's.
-	Admin, Writer, LinkedAdmin *client.Client
-	Link                       *Link
+	// Writer has a write token for the site "ayr", and uses the Link.
+	Admin, Writer *client.Client
+	Link          *Link
 
 	cfg   client.Config
 	token string
@@ -41,18 +41,9 @@ func (s Secured) Relinked(t testing.TB) Secured {
 	cfg := s.cfg
 	s.Link = &Link{Via: cfg.Transport}
 	cfg.Transport, cfg.Patience = s.Link, -1
-	s.LinkedAdmin = newClient(t, cfg)
 	cfg.Token = s.token
 	s.Writer = newClient(t, cfg)
 	return s
-}
-
-// RoundTrip takes a request for any address to the archive, as an administrator's.
-func (s Secured) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	r.URL.Scheme, r.URL.Host, _ = strings.Cut(s.cfg.URLs[0], "://")
-	r.Header.Set("Authorization", "Bearer "+s.cfg.Token)
-	return s.cfg.Transport.RoundTrip(r)
 }
 
 func newClient(t testing.TB, cfg client.Config) *client.Client {
@@ -71,4 +62,38 @@ func ForbidBackdating(t testing.TB, admin *client.Client) {
 	if err := admin.SetBackdating(t.Context(), 0); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// bearers is a transport that sends the token which it has for each host.
+type bearers struct {
+	next   http.RoundTripper
+	byHost map[string]string
+}
+
+func (b bearers) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", "Bearer "+b.byHost[r.URL.Host])
+	return b.next.RoundTrip(r)
+}
+
+// StartWithWriter starts some archives with tokens, whose own clients are administrators. The transport, which suits [Link.Via], has a
+// write token for the site "ayr" at each of them.
+func StartWithWriter(t testing.TB, archives int) (clusters []*nodetest.Cluster, writer http.RoundTripper) {
+	t.Helper()
+	option, cfg := nodetest.Secured(t)
+	admins, writers := bearers{client.NewTransport(cfg.TLS), map[string]string{}}, bearers{client.NewTransport(cfg.TLS), map[string]string{}}
+	for range archives {
+		cluster := nodetest.Start(t, 3, option)
+		cfg.URLs = cluster.URLs()
+		token, err := newClient(t, cfg).CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, url := range cfg.URLs {
+			_, host, _ := strings.Cut(url, "://")
+			admins.byHost[host], writers.byHost[host] = cfg.Token, token
+		}
+		cluster.Transport, clusters = admins, append(clusters, cluster)
+	}
+	return clusters, writers
 }

@@ -33,9 +33,6 @@ var (
 	firstPassing = flag.Uint64("first-passing", 0, "the number of the first of those")
 )
 
-// Admit runs that command, which only the tests outside this package can import.
-var Admit func(t *testing.T, archive http.RoundTripper, match string) (exitCode int)
-
 const passingSlot = 5000
 
 var passedValues = map[string][]string{"gpu": {"a100", "h100", "l4", ""}, "pool": {"prod", "test", ""}}
@@ -85,12 +82,10 @@ type posted struct {
 	series  []prompb.TimeSeries
 }
 
-func newPassing(t *testing.T, archive feedtest.Secured, n uint64, isAdmin bool) *passing {
+func newPassing(t *testing.T, archive feedtest.Secured, n uint64) *passing {
 	s := &site{t: t, dir: t.TempDir()}
 	p := &passing{selector: selector{s, fmt.Sprint("n", n)}, Secured: archive.Relinked(t), Rand: rand.New(rand.NewPCG(*seed, n))}
-	if p.archive = p.Writer; isAdmin {
-		p.archive = p.LinkedAdmin
-	}
+	p.archive = p.Writer
 	return p
 }
 
@@ -115,7 +110,7 @@ func (p *passing) prepare() {
 		p.scrapeAll(&p.jobs[i])
 	}
 	slices.SortStableFunc(p.unsent, func(a, b posted) int { return cmp.Compare(a.at, b.at) })
-	p.t.Logf("from %d, with a write token %v: %+v\n%+v", p.origin, p.archive == p.Writer, p.jobs, p.reloads)
+	p.t.Logf("from %d: %+v\n%+v", p.origin, p.jobs, p.reloads)
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -372,8 +367,8 @@ func (p *passing) explain(err error) error {
 
 // playPassing plays one sender. A calm one sends in order, and no two of its jobs share a slot.
 func playPassing(t *testing.T, archive feedtest.Secured, n uint64) error {
-	isCalm, isAdmin, isBacklog := n%3 == 0, n%2 == 0, n%4 >= 2
-	p := newPassing(t, archive, n, isAdmin)
+	isCalm, isBacklog := n%3 == 0, n%4 >= 2
+	p := newPassing(t, archive, n)
 	p.length = 24 * interval
 	p.drawJobs(n, isCalm)
 	p.drawReloads(isCalm)
@@ -398,19 +393,7 @@ func playPassing(t *testing.T, archive feedtest.Secured, n uint64) error {
 	// A target's own terms may stand in the way of its machine's; see TestOpenSomeChangesOfAPassedLabelLeaveAHole.
 	hasTarget := slices.ContainsFunc(p.jobs, func(job passingJob) bool { return job.kind == "series" })
 	isExact := isCalm && (!hasTarget || !isBacklog && len(p.reloads) <= 2)
-	if err := p.awaitTotals(isExact && isAdmin); err != nil || isAdmin {
-		return err
-	}
-	for range 2 { // a target can resume only once its machine's term has moved back
-		if Admit(t, archive, fmt.Sprintf(`{machine=~"%s(@.*)?"}`, p.machine)) != 0 {
-			return p.explain(errors.New("the admission has failed"))
-		}
-		p.pass(20 * time.Second)
-	}
-	if err := p.awaitTotals(isExact && !isBacklog && len(p.reloads) <= 2); err != nil {
-		return fmt.Errorf("once admitted: %w", err)
-	}
-	return nil
+	return p.awaitTotals(isExact)
 }
 
 func TestTotalsByPassedLabelsHoldWhatWasScraped(t *testing.T) {
@@ -435,7 +418,7 @@ func TestTotalsByPassedLabelsHoldWhatWasScraped(t *testing.T) {
 
 // tell returns a sender whose jobs all have the passed label gpu. Each step is a number of seconds, and the gpu and the env from then on.
 func tell(t *testing.T, jobs []passingJob, steps ...string) *passing {
-	p := newPassing(t, feedtest.StartSecured(t), 0, true)
+	p := newPassing(t, feedtest.StartSecured(t), 0)
 	p.length = 6 * interval
 	for _, job := range jobs {
 		job.has = []string{"gpu"}

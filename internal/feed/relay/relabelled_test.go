@@ -27,19 +27,11 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
-	"github.com/lacuna-archive/lacuna/internal/feed/relay"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 )
 
 var relabellings = flag.Uint64("relabellings", 4, "how many real senders run with random labels and rules")
-
-func init() {
-	relay.Admit = func(t *testing.T, archive http.RoundTripper, match string) int {
-		return cli.Main(t.Context(), []string{"machines", "admit", "--yes", "--url", "http://127.0.0.1:1", "--match", match},
-			&cli.Console{Out: io.Discard, Err: t.Output(), Transport: archive})
-	}
-}
 
 // runRelay runs the command until stop is called, or the test ends.
 func runRelay(t *testing.T, args ...string) (address string, stop func()) {

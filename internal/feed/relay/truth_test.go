@@ -109,11 +109,13 @@ func (l *life) disturb(other *nodetest.Cluster) {
 
 func TestBoundsHoldWhatARelayedMachineReallyDid(t *testing.T) {
 	t.Parallel()
-	cluster, other := nodetest.Start(t, 3), nodetest.Start(t, 3)
+	clusters, writer := feedtest.StartWithWriter(t, 2)
+	cluster, other := clusters[0], clusters[1]
 	for n := range *lives {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			t.Parallel()
 			s := &site{t: t, cluster: cluster, dir: t.TempDir(), origin: model.Floor(time.Now().UnixMilli()-3*model.Hour, model.Hour)}
+			s.link.Via = writer
 			l := &life{site: s, random: rand.New(rand.NewPCG(*seed, n))}
 			if n%2 == 1 {
 				l.rule, l.wholeAfter = sumRule, 6000
