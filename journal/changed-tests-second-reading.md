@@ -9,3 +9,20 @@ A test that is changed must stay as strict as it was. Each change below was read
 | | The tests of zones in prose are deleted | Their rule is gone. `zones_test.go` demands a stop for every bare time, which includes all that stopped before |
 | | `import.txt` asks for nine minutes in place of ten | It follows from the last row closing only its slot. A complete answer is still required |
 | 48f8bc2b | `copyDisk` and `startOn` delete the progress file | As strict. The new evidence would otherwise end these tests before the rules that they test |
+| 2496cd19 | `TestANightCostsWhatHasChanged` allows 45 and 120 requests for 30 and 60, and up to 38% more bytes | Looser on purpose: nights now read old objects again, and store indexes twice. It limits a cost, and the readings are still compared exactly |
+| | The loss of one copy of an index must cost nothing | Stricter |
+| 6c62db7d | A copy's story gives `SameSelectors`, and two stories about a series' label expect the opposite | Both follow a decision. Three new stories cover the copy without that flag |
+| b7c9689e | The nights' tests delete the progress file when they go back | As strict, like `copyDisk` |
+| 0277bf6c | An old time on a sample gives NaN | Stricter. The former expectation was the bug |
+| e03f5ed3 | The queries' slow twin allows an early reading in each hole, and three counts of the importer rose | The twin had copied the faulty rule. It is still compared exactly, and a test with hidden readings checks the rule itself |
+| 95298961, e03f5ed3 | A row is named "no site", and `timestamp` is answered | Both are new behaviour, and still asserted |
+| e3689bf1 | Tests of ranges that end in the future expect `missing` 0 in place of `complete` | As strict about readings. The world accepts that only with a warning, and for a range that ends within a step of now |
+| | `slowclocks_test.go` of the keeper is deleted | Its code is too. The new test asks no PromQL, where `exact` was still claimed beyond the cluster's time |
+| 2910722d, de998225 | Six stories drop take-ins, two read the substitute, and one expects 2 for a hole | As strict or stricter. The six keep their expectations |
+| 402bae95 | The world loses two promises that every seed was excused from | Stricter. Those cases now break the promises that all readings count and that no hole stays |
+
+## Failures for which the world was blamed
+
+| seed | verdict |
+|---|---|
+| 940063 | Agreed, by reading. The relay gets a label and is stopped at one instant, before it has opened its spool. It leaves what a relay leaves that was only stopped, but `setFlag` has dated the label already |

@@ -19,3 +19,6 @@ A difference of up to a second, or for a sender of up to an interval, is ordinar
 **Tried.** [Witnesses](../witnessed-time.md), and the boot id beside the relay's doubt. Each ends the cases in which it brings new bytes.
 
 **Shown by** `TestOpenAnAgentsSteadilyFastClockShiftsItsReadings`, `steadily-slow-clock-shifts-readings` and `TestOpenAClockThatIsSetAtARebootRetractsSamples`.
+
+**A second reader** agrees with each row, by reading. One case is left that the bytes could show: a sender on the relay's own machine, without `--sender`, while a witness shows that machine's clock to be behind.
+A connection from the loopback address suggests one clock, though it may be a tunnel's. A witness can also be wrong: most sites may share the nodes' fault, and a right producer without a time service then follows them.

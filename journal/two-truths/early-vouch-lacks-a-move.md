@@ -16,3 +16,5 @@ The vouch that ended such a refusal would rest on no more than the first, which 
 `lacuna machines vouch --unheard '*'` lists the machines that have yet to be heard.
 
 **Shown by** `producers/early-vouch-lacks-move`.
+
+**A second reader** agrees. The archive does notice that n1 is unheard, but nothing narrows where it may have gone. A machine that is installed at troon after the backup has the same effect, and leaves no sign at all.

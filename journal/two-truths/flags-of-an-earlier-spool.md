@@ -15,3 +15,7 @@ and [nothing ends that doubt](../bugs/forgotten-labels-stay-unknown.md), so ever
 **What ends it.** Let the old program send its backlog before the upgrade. Or, before the new one has a link, date the change with `lacuna machines change --backdate --since`.
 
 **Shown by** `TestOpenAnEarlierReleaseDoesNotDateItsFlags`.
+
+**A second reader** agrees that nothing dates the change. A checksum that differs does show that one happened at some time since the last link, so a doubt about that backlog would be possible.
+But the plain history has that difference too, and would lose its answers by label for good. That is a choice between two costs, and the bytes do not make it.
+"No longer run" means that those programs are not supported. Nothing refuses them: an agent of 0db567d4 fed new nodes, and its readings counted.

@@ -18,3 +18,5 @@ To refuse the late readings would keep `missing` from growing, and the wrong tot
 The argument also ends with the first word of B: that is a [late description](../late-descriptions.md), and each answer that it touches names it.
 
 **Shown by** `missing-grows-after-declaration` and `lost-spool-alone-knew-machine`.
+
+**A second reader** agrees. With a real agent and relays that were cut off and got other flags, no answer changed without a new correction. Nor did one after any of 348 random declarations and writes about the past.

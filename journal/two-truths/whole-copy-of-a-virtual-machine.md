@@ -13,3 +13,5 @@ Nobody has fed the name since the spool's last reading. The original sends nothi
 **What ends it.** The original's link: its readings then conflict, it takes another name, and the past is corrected. Or give the copy its own `--machine`, cards or board id, as hypervisors do by default when they clone.
 
 **Shown by** `whole-vm-copy-passes-for-cut-off-original`.
+
+**A second reader** agrees. An original that sends nothing cannot be told from one that is gone, and `/etc/machine-id` and the keys of SSH are copied with the disk.
