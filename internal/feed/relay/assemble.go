@@ -69,6 +69,7 @@ func (r *request) assembleDue() {
 		a.settled = a.hasWaited(g.arrived, r.settling())
 		a.expired = a.settled && a.hasExpired()
 		a.assemble()
+		g.isJudged = a.settled
 		g.wake = r.now + max(1000, one(a.settled && !a.isEarly)*(r.now-g.arrived-r.settling())/4)
 		if a.waits {
 			r.staying = append(r.staying, g)
@@ -230,7 +231,7 @@ func (a *assembly) deliver(v *view, rule *Rule, s sample) *delivery {
 // conclude does what can be done with the samples of a view, which is nil for those that fit none. It tells whether it is done.
 func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	if v != nil && a.isCountedWhole(v, samples) {
-		a.tellSums(v, samples)
+		a.tellSums(v, samples, whole)
 		a.noteUnfiltered(a.of.instanceKey, func() arrival { return a.upOf(a.of, v) }, a.time)
 		a.noteSoundScrape()
 	}
@@ -250,6 +251,9 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 		s.scraped = true
 	}
 	failed := a.said(v, selection.Up) == 0
+	if a.WholeAfter != 0 && a.settled && !failed && !a.isCountedWhole(v, samples) {
+		a.tellSums(v, samples, uncounted)
+	}
 	if failed && a.of.wholeTo != 0 { // its next scrapes must get through
 		a.noteSound(a.of.address, a.time)
 	}

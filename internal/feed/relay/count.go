@@ -29,7 +29,7 @@ const (
 	// enough is an earlier release's, which may have counted some samples twice.
 	enough
 	whole
-	// flawed is whole, where the exporter says that a collector of the sum's parts has failed, or has given some of them times of their own.
+	// flawed is for a scrape whose exporter says that a collector of the sum's parts has failed, or has given some of them times of their own.
 	flawed
 )
 
@@ -76,25 +76,29 @@ func (r *request) isCounted(target *series, t int64) bool {
 	return o != nil && o.counted != 0 && t-o.counted <= patienceAt(r.interval, expectCounts)
 }
 
-// tellSums gives the verdict on a view's whole scrape to the sums that it bears on.
-func (a *assembly) tellSums(v *view, samples []gathered) {
+// tellSums gives the verdict on a view's scrape to the sums that it bears on. That is whole or uncounted, unless it is flawed.
+func (a *assembly) tellSums(v *view, samples []gathered, sound verdict) {
 	if len(a.sums) == 0 || slices.Contains(a.told, v) {
 		return
 	}
-	a.told = append(slices.Clip(a.told), v)
+	if sound == whole {
+		a.told = append(slices.Clip(a.told), v)
+	}
 	up, seen := a.upOf(a.of, v), map[key]bool{}
 	up.samples = []prompb.Sample{{Timestamp: a.time, Value: 1}}
 	unknown := a.verdictOn(v, samples)
 	tell := func(k key) {
-		if !seen[k] && k.rule.Sum && a.mayFeed(k.rule, up.labels) {
-			up.counted = whole
-			if unknown.Covers(k.rule.Name) || a.hasJoinedPart(k) {
-				up.counted = flawed
-			}
+		if seen[k] {
+			return
+		}
+		seen[k], up.counted = true, sound
+		if unknown.Covers(k.rule.Name) || a.hasJoinedPart(k) {
+			up.counted = flawed
+		}
+		if up.counted != uncounted && k.rule.Sum && a.mayFeed(k.rule, up.labels) {
 			d := a.deliveryFor(k)
 			d.arrivals = append(d.arrivals, up)
 		}
-		seen[k] = true
 	}
 	for _, s := range samples {
 		for _, k := range s.sums {

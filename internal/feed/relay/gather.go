@@ -105,6 +105,8 @@ type gathering struct {
 	opened, arrived, passed, wake int64
 	// stuck says that it has had its time, and is not whole. evicted says that it is to make room.
 	stuck, evicted, closed bool
+	// isJudged says that it had settled by the last look, so that the sums know of any failed collector.
+	isJudged bool
 	// lackedOutlet says that one of its views had none at the last look.
 	lackedOutlet bool
 	// between has the replicas that have consecutive scrapes on both sides of it.

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/health"
@@ -56,4 +58,19 @@ func (a *assembly) verdictOn(v *view, samples []gathered) health.Verdict {
 		a.warn("collector", health.Warning, "machine", v.machine, "target", v.identity, "by", verdict.Causes)
 	}
 	return verdict
+}
+
+// untilHealthIsJudged keeps a sum that no count vouches for until its exporters' health series have been read.
+func (j *judge) untilHealthIsJudged(s *addition) *obstacle {
+	isAwaited := func(g *gathering) bool {
+		return !g.isJudged && len(g.told) == 0 && slices.ContainsFunc(g.samples, func(one gathered) bool { return one.sign != nil })
+	}
+	asked := map[int64]bool{}
+	for i := 0; i < len(s.parts) && j.WholeAfter != 0; i++ {
+		if p := s.parts[i]; !asked[p.instance] && slices.ContainsFunc(j.gatheringsOf(p.series, s), isAwaited) {
+			return &obstacle{wake: j.now + 1000}
+		}
+		asked[s.parts[i].instance] = true
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
@@ -53,9 +54,10 @@ func TestAFailedCollectorOfASendersTarget(t *testing.T) {
 		s.expectNothingWaits()
 		s.expectTotals("node_load1", 8, unknown)
 	})
-	t.Run("leaves a sum unknown that lacks a file system", func(t *testing.T) {
+	sumOfFileSystems := func(t *testing.T, machine string, filtered int) {
 		t.Parallel()
-		s := newSelector(t, cluster, "n3")
+		s := newSelector(t, cluster, machine)
+		s.wholeAfter = client.Duration(filtered) * 6 * client.Second
 		rule, err := ParseRule("sum(node_filesystem_size_bytes)")
 		s.must(err)
 		flags := s.flags
@@ -66,10 +68,17 @@ func TestAFailedCollectorOfASendersTarget(t *testing.T) {
 		s.restart("")
 		for slot, failed := range []int{0, 0, 1, 0, 0} {
 			lines := []string{`node_filesystem_size_bytes{mountpoint="/"} 1`, fmt.Sprint(`node_filesystem_device_error{mountpoint="/home"} `, failed)}
-			s.send(s.scrape(s.at(slot), "", append(lines, []string{`node_filesystem_size_bytes{mountpoint="/home"} 2`}[failed:]...)...)...)
+			lines = append(lines, `node_filesystem_size_bytes{mountpoint="/home"} `+[]string{"2", "stale"}[failed])
+			all := s.samples(s.at(slot), "", append(lines, "up 1", fmt.Sprint(countName, " ", len(lines)-failed+filtered))...)
+			s.send(slices.Concat(all[:1], all[2:])...)
+			s.wait(3 * time.Second)
+			s.send(all[1])
+			s.pass(interval * time.Millisecond)
 		}
 		s.expectNothingWaits()
 		s.expectTotals("node_filesystem_size_bytes", 3, 3, unknown, 3, 3)
 		s.expectTotals("node_filesystem_size_bytes_parts", 3, 3, unknown, 3, 3)
-	})
+	}
+	t.Run("leaves a sum unknown that lacks a file system", func(t *testing.T) { sumOfFileSystems(t, "n3", 0) })
+	t.Run("does so behind a filter too", func(t *testing.T) { sumOfFileSystems(t, "n4", 1) })
 }

@@ -118,7 +118,7 @@ func (j *judge) obstacleTo(s *addition) *obstacle {
 	if s.time-j.beginning(s.sender) < j.interval { // each target has had its turn only after an interval
 		found = j.untilNextScrape(s)
 	}
-	return cmp.Or(found, j.objectionOfSuccessors(s), j.objectionOfLostSpool(s), j.objectionOfCut(s),
+	return cmp.Or(found, j.untilHealthIsJudged(s), j.objectionOfSuccessors(s), j.objectionOfLostSpool(s), j.objectionOfCut(s),
 		j.objectionOfUpgrade(s), j.objectionOfReselection(s), j.objectionOfNoCount(s), j.untilAllHaveBegun(s))
 }
 
@@ -211,7 +211,7 @@ func (j *judge) objectionOfSeries(w *series, s *addition) *obstacle {
 	if next != nil && next.state == ended && next.first <= s.time+j.markerSlack() {
 		at, next = w.history.around(next.first)
 	}
-	if s.verdicts[j.targetOf(w, s.sender, s.time)] >= whole && !j.isBesideScrape(w, s) {
+	if s.verdicts[j.targetOf(w, s.sender, s.time)] == whole && !j.isBesideScrape(w, s) {
 		if w.sender == s.sender && at != nil && at.state == present {
 			j.record(w, s.time, ended)
 		}
@@ -255,7 +255,7 @@ func (j *judge) isBesideScrape(w *series, s *addition) bool {
 // followsCounted tells whether a series begins only as a target of its exporter ends whose count shows a scrape to be whole.
 // That target has then got other labels.
 func (j *judge) followsCounted(w *series, s *addition) bool {
-	return slices.ContainsFunc(j.targets, func(old *series) bool { return s.verdicts[old] >= whole && w.follows(old) })
+	return slices.ContainsFunc(j.targets, func(old *series) bool { return s.verdicts[old] == whole && w.follows(old) })
 }
 
 func (s *series) follows(target *series) bool {
