@@ -46,4 +46,4 @@ Nothing now expires while its sender is held back. Scrapes that are never whole 
 ## An exporter that changes its port
 
 Its old target's last scrape and its new one's first can lie in one slot, and both counted there. A second exporter of the same job sends the same until the old target's next scrape is due.
-So the new target's first scrape waits, as a hole, until the old one has gone on. If that never happens, it stays a hole. Taking the two for one target was not tried: two exporters of one job on a machine are common.
+So the new target's first scrape waits, as a hole, until the old one has gone on. If that never happens, it stays a hole. The first version asked for the same job, and a second reader broke it with a renamed one. Any target of the machine that shares a metric now counts. Taking the two for one target was not tried: two exporters of one job on a machine are common.

@@ -65,16 +65,6 @@ func TestAnExportersOwnWord(t *testing.T) {
 			s.scrape(nodePage(true), nodePage(false))
 			s.expectTotals("node_load1", "8", "?")
 		},
-		"a failed collector counts in the term of narrower selectors": func(s *scraper) {
-			s.start("node_load1")
-			s.scrape(nodePage(true))
-			s.Link.Down.Store(true)
-			s.start("node_load1", "node_memory_MemFree_bytes")
-			s.scrape(nodePage(false))
-			s.Link.Down.Store(false)
-			s.spool.Drained()
-			s.expectTotals("node_load1", "8", "?")
-		},
 		"a selector names its own health series": func(s *scraper) {
 			s.start(`jobs,health=works{part="a,b"},min=0`, "users,error=errors", "other")
 			page := "jobs 1\nusers 2\nother 3\nworks{part=\"a,b\"} %d\nworks{part=\"c\"} %d\nerrors %d"

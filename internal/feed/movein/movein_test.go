@@ -265,8 +265,9 @@ var stories = map[string]func(*story){
 		} {
 			s.series(text+node+"}", picture)
 		}
-		s.From = at(5) // while it fails
+		s.From = at(6) // while it fails
 		s.copy()
+		s.shows("node_load1", "", "000000?888")
 		s.From = 0
 		s.copy()
 		s.shows("node_load1", "", "88?????888")

@@ -280,10 +280,10 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 			return false
 		}
 		a.setAside(v, a.selected(v, samples))
-	case lack == nil && placed && !a.expired && a.mayHaveMoved(v):
+	case lack == nil && placed && !a.expired && a.mayHaveMoved(v, samples):
 		a.showHole(v, samples)
 		return false
-	case lack == nil && placed && !a.mayHaveMoved(v) && a.storeScrape(v, samples):
+	case lack == nil && placed && !a.mayHaveMoved(v, samples) && a.storeScrape(v, samples):
 		a.noteWhole(v)
 		a.noteSoundScrape()
 	case a.expired || failed && placed && (a.settled || len(samples) == 0) || v.machine == a.Unnamed && a.settled:

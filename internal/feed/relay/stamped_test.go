@@ -124,14 +124,14 @@ func TestOpenAScrapeThatRepeatsAStampedSampleIsAHole(t *testing.T) {
 func TestAnExporterThatChangesItsPortCountsOnce(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.Start(t, 3)
-	for machine, oldGoesOn := range map[string]bool{"moved": false, "joined": true} {
-		s := newSelector(t, cluster, machine, "jobs")
+	for machine, target := range map[string]string{"moved": `instance="moved:9101"`, "renamed": `job="new"`, "joined": `instance="joined:9101"`} {
+		s, oldGoesOn := newSelector(t, cluster, machine, "jobs"), machine == "joined"
 		for slot := range 5 {
 			if slot <= 2 || oldGoesOn {
 				s.send(s.scrape(s.at(slot), "", "jobs 8")...)
 			}
 			if slot >= 2 {
-				s.send(s.scrape(s.at(slot)-2000, `instance="`+machine+`:9101"`, "jobs 8")...)
+				s.send(s.scrape(s.at(slot)-2000, target, "jobs 8")...)
 			}
 			s.pass(interval * time.Millisecond)
 		}
