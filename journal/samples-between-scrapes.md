@@ -31,7 +31,7 @@ Such a sample now waits for the next whole scrape, which tells.
 
 A sum's book keeps each part at its own time, so a sum with a stamped part is unknown. To tell the book that such a scrape was whole would have made that part count as absent.
 
-A sender drops a sample whose time has not changed, and still counts it. That scrape stays a hole. A copy does not join samples yet, and leaves holes there.
+A sender drops a sample whose time has not changed, and still counts it. That scrape stays a hole. A copy joins samples by the same rule.
 
 ## A counter's first zero
 

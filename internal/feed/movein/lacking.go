@@ -128,6 +128,9 @@ func (a *audit) take(t int64, saved scrape.Scrape) {
 	}
 	note := func(side *contents, values []float64, i int) {
 		name := side.names[i]
+		if name.Metric() == scrape.FailedMetric { // no exporter has given it
+			return
+		}
 		m := miss{time: t, before: a.before.has[name], after: a.after.has[name], isNearby: a.previous[name]}
 		mayBeRelabelled := !isExact && a.saved.counts[name.Metric()] >= side.counts[name.Metric()]
 		if (!isExact || m.before && m.after) && !mayBeRelabelled && scrape.IsKnown(values[i]) { // a VictoriaMetrics drops other values

@@ -274,6 +274,16 @@ var stories = map[string]func(*story){
 		s.shows("node_bonding_active", "", "0000000000")
 		s.shows("other", "", "1111111111")
 	},
+	"own-times": func(s *story) {
+		s.series(`up{`+node+"}", "11111111")
+		s.series(selection.Count+"{"+node+"}", "11111111")
+		s.offset = interval - 7000
+		s.series(`jobs{`+node+"}", "1234 56")
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "?1234?56")
+		}
+	},
 	"recording-rule": func(s *story) {
 		s.Relay.Series = must(selection.ParseAll([]string{`{__name__=~"jobs.*"}`}))
 		s.scraped(node, "111111")

@@ -228,6 +228,7 @@ func (j *job) judge(v *view, times []int64, span model.Span) {
 	for _, t := range times {
 		v.events = append(v.events, event{time: t, replica: v.Replica})
 	}
+	j.joinStamped(v)
 	counts, flawed := v.count(span)
 	up, count := v.reports[selection.Up], v.reports[selection.Count]
 	for i := range v.events {

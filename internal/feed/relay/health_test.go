@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
@@ -24,6 +26,39 @@ func (s selector) expectTotals(metric string, want ...float64) {
 	if fmt.Sprint(got) != fmt.Sprint(want) {
 		s.t.Errorf("the totals of %s are %v, want %v", metric, got, want)
 	}
+}
+
+func TestOpenAPlainStreamTakesTheZeroOfAFailedCollector(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1")
+	s.restart("slurm_queue_running")
+	for slot, failed := range []int{0, 1, 0} {
+		s.send(s.scrape(s.at(slot), "", fmt.Sprint("slurm_queue_running ", 8-8*failed), fmt.Sprint(`slurm_exporter_collect_error{collector="queue"} `, failed))...)
+	}
+	s.Drained()
+	var found error
+	if got := s.total("load", 1, 1); got.Complete {
+		found = fmt.Errorf("it is a complete %v", got.Series[0].Lower[0])
+	}
+	knowntest.Open(t, "a complete 0", found)
+}
+
+func TestOpenANewSpoolDoesNotKnowThatASilentExporterHadSlurm(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1", "slurm_cpus_total")
+	s.send(s.scrape(s.at(0), "", "slurm_cpus_total 8")...)
+	s.Drained()
+	s.dir = t.TempDir()
+	s.restart("")
+	for slot := 1; slot < 5; slot++ {
+		s.send(s.scrape(s.at(slot), "", "go_threads 1")...)
+	}
+	s.Drained()
+	var found error
+	if s.total("slurm_cpus_total", 4, 4).Complete {
+		found = errors.New("it is certainly absent")
+	}
+	knowntest.Open(t, "certainly absent", found)
 }
 
 func TestAFailedCollectorOfASendersTarget(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
@@ -16,19 +17,24 @@ import (
 // can have had it, if the sender's count then fits. A sender may also add a zero at the time when a counter was made, which
 // no count includes. See journal/samples-between-scrapes.md.
 
-// passedOverAsRule is how many samples of a series whole scrapes must do without, before it is taken to belong to none.
-const passedOverAsRule = 2
+// PassedOverAsRule is how many samples of a series whole scrapes must do without, before it is taken to belong to none.
+const PassedOverAsRule = 2
+
+// Beside returns the times that the samples of a scrape at time t may have of their own. It has taken some seconds, if that is known.
+// An exporter reads its clock after its sender has, and that clock may be a little ahead.
+func Beside(t, interval int64, seconds float64) model.Span {
+	span := model.Span{From: t - interval + interval/20 + 1, To: t + interval/20 + 1}
+	if seconds > 0 {
+		span.To += int64(min(seconds*1000, float64(interval/2)))
+	}
+	return span
+}
 
 // beside yields, by time, the samples of a view that lie between the scrape before and this one, with their gatherings.
 func (a *assembly) beside(v *view) iter.Seq2[*gathering, *gathered] {
-	// An exporter reads its clock after its sender has, and that clock may be a little ahead.
-	interval := a.gathering.interval
-	slack := interval / 20
-	if took := a.said(v, selection.Duration); took > 0 {
-		slack += int64(min(took*1000, float64(interval/2)))
-	}
+	span := Beside(a.time, a.gathering.interval, a.said(v, selection.Duration))
 	return func(yield func(*gathering, *gathered) bool) {
-		for _, g := range a.of.openIn(a.time-interval+interval/20+1, a.time+slack+1) {
+		for _, g := range a.of.openIn(span.From, span.To) {
 			if g.hasReportOf(v) || slices.Contains(v.closed, g.time) {
 				continue
 			}
@@ -45,7 +51,7 @@ func (a *assembly) beside(v *view) iter.Seq2[*gathering, *gathered] {
 // nor one that has had its scrape's time just before, whose sample is of a scrape with a late up.
 func (a *assembly) mayJoin(m *member) bool {
 	wasOnTime := m.scraped && !m.hasOwnTimes && distance(a.time, a.of.wholeTo) <= 2*a.gathering.interval
-	return m.stamp != a.stamp && m.passedOver < passedOverAsRule && !wasOnTime && !strings.Contains(m.series.Metric(), ":")
+	return m.stamp != a.stamp && m.passedOver < PassedOverAsRule && !wasOnTime && !strings.Contains(m.series.Metric(), ":")
 }
 
 // joining is a sample with a time of its own, and the gathering of that time.
@@ -136,7 +142,7 @@ func (a *assembly) passOver(v *view, verdict *health.Verdict) {
 	for g, s := range a.beside(v) {
 		switch {
 		case s.stamp != a.stamp:
-			s.passedOver = min(s.passedOver+1, passedOverAsRule)
+			s.passedOver = min(s.passedOver+1, PassedOverAsRule)
 		case s.value == 0 && g.time < a.time && a.joined[s.member].from != g && len(s.names) > 0:
 			verdict.Fail(scrape.Failure{Cause: "a counter began", Pattern: regexp.QuoteMeta(s.series.Metric())})
 			s.isCovered, g.wake = true, 0
@@ -150,7 +156,7 @@ func (a *assembly) passOver(v *view, verdict *health.Verdict) {
 func (a *assembly) isStampedStray(v *view, m *member) bool {
 	metric := m.series.Metric()
 	switch {
-	case a.WholeAfter != 0 || m.passedOver >= passedOverAsRule || strings.Contains(metric, ":"):
+	case a.WholeAfter != 0 || m.passedOver >= PassedOverAsRule || strings.Contains(metric, ":"):
 		return false
 	case v.layout == nil:
 		return m.hasOwnTimes || a.of.born == 0 && !a.expired
