@@ -126,7 +126,7 @@ func (d *Draft) noteLate(changed map[string][]*Machine) {
 // withLate returns a term's late descriptions with one more, in the order of their dates. Beyond [maxLate], the oldest is joined
 // to the next of its token, so that a token cannot push another's name out of the list.
 func (d *Draft) withLate(list []Correction, c Correction) []Correction {
-	if slices.Contains(list, c) || c.To <= d.base.Horizon {
+	if slices.ContainsFunc(list, c.isCopyOf) || c.To <= d.base.Horizon {
 		return list
 	}
 	list = slices.DeleteFunc(append(slices.Clone(list), c), func(c Correction) bool { return c.To <= d.base.Horizon })
