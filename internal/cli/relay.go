@@ -94,7 +94,7 @@ func (c *relayCmd) configure(log *slog.Logger) error {
 func (c *relayCmd) configureNames(log *slog.Logger) error {
 	cfg := relay.Config{MachineLabel: c.MachineLabel, ReplicaLabels: c.ReplicaLabel, Interval: c.Interval, Log: log}
 	cfg.Unnamed, cfg.PassLabels = c.unnamed(), c.PassLabel
-	cfg.DistinctLabels, cfg.OneSite = c.DistinctLabel, c.OneSite
+	cfg.DistinctLabels, cfg.Site, cfg.OneSite = c.DistinctLabel, c.Site, c.OneSite
 	if c.WholeAfter < 0 {
 		return errors.New("--whole-after: give a length such as 6s")
 	}

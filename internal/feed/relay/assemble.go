@@ -201,7 +201,7 @@ func (a *assembly) storeReports() {
 		if placed && of.rule == nil {
 			of.rule = r.ruleFor(selection.ReportName(r.outlet.name, r.metric), of.target)
 		}
-		mayCount := placed && !a.withholds(r.view, of.rule)
+		mayCount := placed && !a.withholds(r.view, of.rule, nil)
 		if !mayCount && !a.expired {
 			a.waits = true
 			continue
@@ -275,7 +275,7 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	case lack == nil && placed && a.followsLooseSeries(v):
 		a.isEarly = true
 		return false
-	case lack == nil && placed && a.withholds(v, v.rule):
+	case lack == nil && placed && a.withholds(v, v.rule, samples):
 		if !a.expired {
 			return false
 		}
@@ -285,6 +285,7 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 		return false
 	case lack == nil && placed && !a.mayHaveMoved(v, samples) && a.storeScrape(v, samples):
 		a.noteWhole(v)
+		a.endMovedTargets(v)
 		a.noteSoundScrape()
 	case a.expired || failed && placed && (a.settled || len(samples) == 0) || v.machine == a.Unnamed && a.settled:
 		a.showHole(v, samples)
@@ -331,7 +332,7 @@ func (a *assembly) isCountedWhole(v *view, samples []gathered) bool {
 // concludeLate is conclude for a scrape that is done with. Mostly a request has been sent again.
 func (a *assembly) concludeLate(v *view, samples []gathered) (done bool) {
 	switch {
-	case a.isCountedWhole(v, samples) && a.place(a.of, v, a.time) && a.doubleOf(v, "") == nil && a.storeScrape(v, samples):
+	case a.isCountedWhole(v, samples) && a.place(a.of, v, a.time) && a.doubleOf(v, "") == nil && !a.doubtsSite(v, samples) && a.storeScrape(v, samples):
 	case a.settled || len(samples) == 0 && math.IsNaN(a.said(v, selection.Up)) && math.IsNaN(a.said(v, countName)):
 		a.giveUp(v, samples, true)
 	default:

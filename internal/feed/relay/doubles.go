@@ -176,15 +176,19 @@ func (a *assembly) hasReadingNear(machine, metric string) bool {
 	})
 }
 
-// withholds tells whether a view's whole scrape must not be stored, since another sender may have given it. Its time is then a hole.
-func (a *assembly) withholds(v *view, rule *Rule) bool {
+// withholds tells whether a view's whole scrape must not be stored, since another sender may have given it, or it may be of
+// another site. Its time is then a hole.
+func (a *assembly) withholds(v *view, rule *Rule, samples []gathered) bool {
+	if rule == v.rule && a.isBystander(v, samples, true) {
+		return false
+	}
 	double := a.doubleOf(v, rule.As[len(v.outlet.name):])
-	if double == nil {
+	if !a.doubtsSite(v, samples) && double == nil {
 		return false
 	}
 	a.stuck = true
 	a.deliveryFor(key{v.machine, rule}).noteRan(instant(a.time))
-	if a.hasWaited(a.opened, a.gathering.interval) { // one sender's next request would have brought the proof
+	if double != nil && a.hasWaited(a.opened, a.gathering.interval) { // one sender's next request would have brought the proof
 		a.warn("double", "scrapes wait in the spool, and their time is unknown: "+doubleAdvice(v.labels, double.labels),
 			"machine", v.machine, "target", v.identity, "other", double.identity)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
@@ -43,6 +44,14 @@ func (s selector) expectTotal(metric string, from, to int, lower, upper float64)
 	if len(got.Series) != 1 || got.Series[0].Lower[0] != lower || got.Series[0].Upper[0] < upper || got.Complete != (lower == upper) {
 		s.t.Errorf("%s from %d to %d is %+v, want %v to %v", metric, from, to, got.Series, lower, upper)
 	}
+}
+
+func (s selector) awaitEndings() {
+	waittest.Eventually(s.t, "the ends", func() bool {
+		s.handler.retireEndings(s.t.Context())
+		time.Sleep(100 * time.Millisecond)
+		return len(s.handler.endings) == 0
+	})
 }
 
 var storiesOfDoubles = map[string]func(selector){
@@ -96,6 +105,28 @@ var storiesOfDoubles = map[string]func(selector){
 		s.also(func(cfg *Config) { cfg.DistinctLabels = []string{"monitor"} })
 		s.pass(time.Minute)
 		s.expectTotal("jobs", 1, 2, 16, 16)
+	},
+	"the second target ends once the two are said to be a pair": func(s selector) {
+		s.sendPair(8, 12, 7000)
+		s.awaitHole("target/node-2", 9)
+		s.also(func(cfg *Config) { cfg.ReplicaLabels = []string{"monitor"} })
+		s.sendPair(12, 16, 7000)
+		s.pass(time.Minute)
+		s.awaitEndings()
+		s.expectTotal("jobs", 8, 14, 8, 8)
+		s.expectTotal("up", 8, 14, 1, 1)
+	},
+	"a target that has moved to another sender ends at its stale marker": func(s selector) {
+		s.with("jobs,min=0", "up")
+		s.sendPair(0, 3, 7000)
+		s.sendOn(0, s.samples(s.at(3), `monitor="a"`, "jobs stale", "up stale")...)
+		for slot := 3; slot < 10; slot++ {
+			s.sendOn(1, s.scrape(s.at(slot)+7000, `monitor="b"`, "jobs 8")...)
+		}
+		s.awaitEndings()
+		s.expectTotal("jobs", 1, 2, 8, 16)
+		s.expectTotal("jobs", 6, 8, 8, 8)
+		s.expectTotal("up", 6, 8, 1, 1)
 	},
 	"one sender's targets add up once a connection has brought both, and still do after a restart": func(s selector) {
 		s.sendPair(0, 3, 7000)

@@ -93,6 +93,7 @@ func TestNoteFormats(t *testing.T) {
 		"exporter":    {kind: exporterNote, gathered: gatheredNote{time: 1, standing: standing{isWanted: true}, views: []view{{feeds: "target/node"}}}},
 		"senders":     {kind: sendersNote, senders: sendersOf{instanceKey{"::1", "node", "n1:9100", "n1"}, map[string]string{"a": "a", "b": "a"}}},
 		"pair-labels": {kind: pairLabelsNote, pairLabels: pairLabels{true, []string{"replica"}}},
+		"sites":       {kind: sitesNote, sites: siteValues{"jobs", []siteValue{{"ayr", 1, 2, 3}}}},
 		"census":      {kind: censusNote, shortAt: 1, series: series{address: "::1", labels: labelSet{a, b}}},
 		"known":       {kind: knownNote, gathered: gatheredNote{time: 1, known: []knownSeries{{"list", []history{{{5, 6, present}, {7, 7, ended}}}}}}},
 		"selectors":   {kind: selectorsNote, gathered: gatheredNote{number: -1, time: 2}},

@@ -279,6 +279,7 @@ func (r *Relay) member(of *instance, series scrape.Series) *member {
 func (r *request) gatherReports(of *instance, in *incoming) {
 	for _, given := range in.samples {
 		if !isReal(given) {
+			of.noteGone(in.series, given.Timestamp)
 			continue
 		}
 		if !r.isPlausible(given.Timestamp) { // its target must still show as a hole

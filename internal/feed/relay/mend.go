@@ -53,6 +53,8 @@ func (j *judge) reason(o *obstacle) (why, mend string) {
 		proved, all := j.replicaNames(o.series, o.other)
 		return "series differ in a label that their up does not have. If it is the exporter's, give --replica-label " +
 			cmp.Or(proved, "none") + ". If it tells twin senders apart, say so", "--replica-label " + all
+	case sitesUntold:
+		return siteAdvice, oneSite
 	case sendersUntold:
 		of := j.instanceOf(o.series)
 		return doubleAdvice(j.viewOfUp(of, o.series).labels, j.viewOfUp(of, o.other).labels), ""

@@ -170,6 +170,11 @@ func (r *Relay) loadNotes(hasSources bool) error {
 			return nil
 		case n.kind == pairLabelsNote: // it has been read
 			return nil
+		case n.kind == sitesNote:
+			if n.sites.selection == r.selection() {
+				r.sites = n.sites
+			}
+			return nil
 		case n.kind == sendersNote:
 			r.instance(n.senders.key, now).senderOf = n.senders.senderOf
 			return nil
@@ -285,6 +290,8 @@ const (
 	// See doubles.go and senders.go for these.
 	sendersNote
 	pairLabelsNote
+	// See sites.go for this one.
+	sitesNote
 )
 
 // name names a source in the spool.
@@ -315,6 +322,7 @@ type note struct {
 	labels     machineLabels
 	senders    sendersOf
 	pairLabels pairLabels
+	sites      siteValues
 }
 
 func (n *note) encode() []byte {
@@ -382,6 +390,8 @@ func (n *note) code(c *coder) {
 	case pairLabelsNote:
 		c.flags(&n.pairLabels.isKnown)
 		codeList(c, &n.pairLabels.names, func(name *string) { c.texts(name) })
+	case sitesNote:
+		n.sites.code(c)
 	case sendersNote:
 		n.senders.code(c)
 	case overriddenNote:

@@ -64,7 +64,8 @@ type Config struct {
 	DistinctLabels []string
 	// Senders are those whose addresses are known.
 	Senders []*sender.Reader
-	// OneSite says that all targets belong to the spool's site, whatever values their label site has.
+	// OneSite says that all targets belong to the spool's Site, whatever values their label site has.
+	Site    string
 	OneSite bool
 	// WholeAfter, if set, says that senders deliver a scrape's samples within that time of each other, whatever its count says.
 	WholeAfter client.Duration
@@ -156,6 +157,8 @@ type Relay struct {
 	// pairLabelsChanged says that pairLabels is stored with the next transaction.
 	pairLabelsChanged bool
 	listings          listings
+	sites             siteValues
+	endings           []ending
 	// outlets are by machine.
 	outlets map[string][]*outlet
 	// stamp numbers the looks at gatherings.
@@ -230,6 +233,7 @@ func New(cfg Config) *Relay {
 	if cfg.Spool != nil {
 		hasSources := false
 		cfg.Spool.Each(func(machine string, source *spool.Source) { hasSources = true; r.resume(machine, source) })
+		r.joinTwinOutlets()
 		r.unreadable = r.loadNotes(hasSources)
 		r.prepareEnrolment(hasSources)
 	}
@@ -280,6 +284,7 @@ func (r *Relay) Run(ctx context.Context) {
 	for _, e := range r.Exporters {
 		background.Go(func() { r.keepScraping(ctx, e) })
 	}
+	background.Go(func() { r.keepEnding(ctx) })
 	for _, s := range r.Senders {
 		background.Go(func() { r.keepReading(ctx, s) })
 	}
@@ -479,6 +484,7 @@ func (r *request) store() error {
 		}
 		r.interval = asked
 		r.settleLabels()
+		r.saveSites()
 		r.saveCopies()
 		r.saveClock()
 	})

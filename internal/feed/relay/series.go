@@ -114,6 +114,8 @@ type request struct {
 	taken        []takenSeries
 	// proofs are the ups that have replica labels.
 	proofs []identity
+	// sitesChanged says that it has changed what the relay knows of the label site.
+	sitesChanged bool
 	// heardReports are its ups and counts, if the relay reads its senders.
 	heardReports []heardReport
 

@@ -151,9 +151,9 @@ func (j *judge) isAround(s *series, t int64) bool {
 	return t <= at.last || cmp.Or(s.history.nextAlive(t), j.book.newest)-at.last <= j.endsAfter()
 }
 
-// needsBook tells whether a delivery for a source of one series has a label that may or may not mark a twin.
+// needsBook tells whether a delivery for a source of one series has a label that may or may not mark a twin, or another site.
 func (r *request) needsBook(d *delivery) bool {
-	return slices.ContainsFunc(d.arrivals, func(a arrival) bool {
+	return r.awaitsSite(d) || slices.ContainsFunc(d.arrivals, func(a arrival) bool {
 		return r.peek(originKey{r.sender, a.instance}).unproved(a.doubtful) != 0
 	})
 }
@@ -203,6 +203,11 @@ func (f *feed) enterOwner() {
 
 // obstacleToSample returns why a sample waits, or nil.
 func (j *judge) obstacleToSample(s *series, e entry) *obstacle {
+	if o := j.objectionOfSites(e.time, s); o != nil {
+		j.tx.Ran(j.source, instant(e.time))
+		j.explain(o)
+		return o
+	}
 	o, alone := j.untoldTwins(e.time), &addition{time: e.time, arrived: e.arrived, address: s.address}
 	if o == nil {
 		// Were it stored before a second value could show, it would have to be retracted.

@@ -27,6 +27,8 @@ type view struct {
 	closed      []int64
 	// gathers says that its series were gathered, and not only its reports.
 	gathers bool
+	// gone is the time of the latest stale marker of its up since the start, or zero.
+	gone int64
 	// connections are the latest that have brought its reports.
 	connections []int64
 	// feeds is the name of its outlet, in a note.
@@ -67,6 +69,8 @@ type outlet struct {
 	last     int64
 	// hasUp says that a sender's up may have given it those labels.
 	hasUp bool
+	// isEnding says that it is being retired, or has been since the start.
+	isEnding bool
 	// declared has the labels that the spool has for its series, if it has any.
 	declared map[string]string
 }
@@ -212,6 +216,7 @@ func (r *request) place(of *instance, v *view, t int64) bool {
 		r.giveOutlet(v, o)
 	}
 	if v.isPlaced() {
+		v.outlet.isEnding = v.outlet.isEnding && t < v.gone
 		v.outlet.last, v.outlet.hasUp = max(v.outlet.last, t), v.outlet.hasUp || !v.implied
 	}
 	return true
@@ -315,7 +320,7 @@ func areOneOther(views []*view, v *view) bool {
 func (r *Relay) forerunners(of *instance, v *view) (nearest []*outlet) {
 	most := 0
 	for _, o := range r.outlets[v.machine] {
-		if o.job != of.job || o.instance != of.instance || r.isBeside(of, v, o) {
+		if o.job != of.job || o.instance != of.instance || o.isEnding || r.isBeside(of, v, o) {
 			continue
 		}
 		shared := 0

@@ -26,6 +26,7 @@ const (
 	countLacking
 	twinsUntold
 	sendersUntold
+	sitesUntold
 	spoolLost
 	upgraded
 	reselected
@@ -93,7 +94,7 @@ func (j *judge) obstacleTo(s *addition) *obstacle {
 	if o := j.untilSettled(s); o != nil {
 		return o
 	}
-	if o := cmp.Or(j.untoldTwins(s.time), j.objectionOfDoubles(s)); o != nil {
+	if o := cmp.Or(j.untoldTwins(s.time), j.objectionOfDoubles(s), j.objectionOfPartsSites(s)); o != nil {
 		return o
 	}
 	var found *obstacle
