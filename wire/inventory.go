@@ -113,7 +113,8 @@ type Stream struct {
 	FormerHold Duration `json:"former_hold,omitzero"`
 	// RequireHold decides, when a term under a former hold begins, what becomes of a write that states no hold. If true,
 	// it gets 503. If false, it is saved, and the whole term is [Machine.Unaware]. That is the default where the hold
-	// shortens, and otherwise the choice carries over. Later it can only turn false.
+	// shortens, and otherwise the choice carries over. Later it can only turn false. True in a stream's first declaration
+	// gives it [AnyFormerHold].
 	RequireHold *bool `json:"require_hold,omitempty"`
 	// Interval is how often readings are due, if the period is finer: a whole number of periods. Tails
 	// then count one absent reading for each interval that they touch. Within a term it only shortens.

@@ -997,7 +997,7 @@ components:
               hold: {allOf: [{$ref: "#/components/schemas/Duration"}], description: "How long a reading stays valid, as a whole number of periods."}
               no_hold: {type: boolean, description: Keeps the hold of the term before out of a new term.}
               former_hold: {allOf: [{$ref: "#/components/schemas/Duration"}], description: "A longer hold of an earlier term. The archive sets it. Declaring it later doubts all of the term's pauses."}
-              require_hold: {type: boolean, description: "Under a former hold: true gives 503 to writes that state no hold, and false doubts the term's pauses."}
+              require_hold: {type: boolean, description: "In a stream's first declaration, or under a former hold: true gives 503 to writes that state no hold. False doubts the pauses of a term under a former hold."}
               interval: {allOf: [{$ref: "#/components/schemas/Duration"}], description: "How often readings are due, if the period is finer. It can only be shortened. Giving one to a stream that has none needs backdate or a new term."}
               min: {allOf: [{$ref: "#/components/schemas/Figure"}], description: "The least possible value. Declaring again may lower it."}
               max: {allOf: [{$ref: "#/components/schemas/Figure"}], description: "The greatest possible value. Declaring again may raise it."}

@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -90,4 +92,38 @@ func TestATermThatRequiresTheHoldCanBeToldToDoubt(t *testing.T) {
 	o.says(0, "machines doubt-pauses m --metric jobs --term 2 --yes", "Doubted the pauses of 1 source")
 	o.says(0, level, ",false,,2,2,8,")
 	o.says(0, "upgrade --trust-pauses", "No pauses wait")
+}
+
+func TestAFirstDeclarationCanRequireTheHold(t *testing.T) {
+	t.Parallel()
+	o := operator{t, nodetest.Start(t, 3)}
+	for range 2 {
+		o.run(0, `{"machines": [{"name": "m", "site": "ayr", "start": 1767225600000,
+			"streams": {"jobs": {"period": "1m", "hold": "1m", "require_hold": true, "min": 0, "max": 8}}}]}`, "machines", "apply", "-", "--backdate")
+	}
+	write := func(hold, step client.Duration) error {
+		result, err := o.cluster.Client().Write(t.Context(), &client.Write{Runs: []client.Run{{
+			Machine: "m", Metric: "jobs", Seq: 1, Time: newYear, Step: step, Values: []float64{8, 8, 8}, Belief: client.Belief{Hold: hold},
+		}}})
+		if err != nil {
+			return err
+		}
+		return result.Err()
+	}
+	if err := write(2*client.Minute, 2*client.Minute); !client.HasCode(err, client.CodeOutdated) {
+		t.Errorf("a producer that states a longer hold gets %v", err)
+	}
+	reply, err := http.Post(o.cluster.URL(0)+"/v1/write", "application/json", strings.NewReader(
+		`{"runs": [{"machine": "m", "metric": "jobs", "seq": 1, "time": 1767225600000, "step": "2m", "values": [8, 8]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reply.Body.Close()
+	if text, _ := io.ReadAll(reply.Body); reply.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(text), "hold") {
+		t.Errorf("a producer that states no hold gets %d %s", reply.StatusCode, text)
+	}
+	if err := write(client.Minute, client.Minute); err != nil {
+		t.Fatal(err)
+	}
+	o.says(0, "query jobs --format csv --from 2026-01-01T00:00:00Z --to 2026-01-01T00:02:00Z", ",true,8,8,8,")
 }

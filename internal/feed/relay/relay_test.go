@@ -47,13 +47,19 @@ type site struct {
 	wholeAfter client.Duration
 	// backlog says that the samples are older than the site's first spool. Otherwise that was there before them.
 	backlog bool
+	// writer, if set, takes the place of the cluster and the link.
+	writer *client.Client
 	// flags, if set, changes the others.
 	flags func(*Config)
 }
 
 func (s *site) start() {
 	s.spool.Dir = s.dir
-	s.Forwarder = feedtest.Forward(s.t, s.spool, s.link.Client(s.t, s.cluster.URLs()))
+	archive := s.writer
+	if archive == nil {
+		archive = s.link.Client(s.t, s.cluster.URLs())
+	}
+	s.Forwarder = feedtest.Forward(s.t, s.spool, archive)
 	cfg := config(s.t, s.Spool)
 	cfg.Now = func() time.Time { return time.Now().Add(s.ahead) }
 	cfg.WholeAfter = s.wholeAfter
