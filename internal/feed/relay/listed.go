@@ -32,14 +32,20 @@ type listings struct {
 // targetList is the targets of one sender.
 type targetList struct {
 	state *sender.State
-	// targets has those of each job and instance, by identity.
+	// targets has the targets of each job and instance, by identity.
 	targets map[instanceKey]map[string]*listedTarget
 	// dropped has the identities that have left the list, and when.
 	dropped map[string]int64
+	// leaving has the targets that left it before they were heard or declared.
+	leaving []*listedTarget
 }
 
 type listedTarget struct {
-	labels map[string]string
+	key      instanceKey
+	identity string
+	labels   map[string]string
+	// isNew says that the first list did not have it.
+	isNew bool
 	// latest is the time of its latest scrape. since is that of the first which this relay should have got, and noticed
 	// when the list showed that, by the relay's clock.
 	latest, since, noticed int64
@@ -104,12 +110,17 @@ func (r *request) reviewListings() {
 		}
 		for k, targets := range list.targets {
 			r.joinListed(k, targets)
-			for identity, target := range targets {
-				if target.since != 0 && !target.isSettled {
-					r.reviewListed(list, k, identity, target)
-				}
+			for _, target := range targets {
+				r.reviewListed(list, target)
 			}
 		}
+		list.leaving = slices.DeleteFunc(list.leaving, func(target *listedTarget) bool {
+			isDone := r.reviewListed(list, target)
+			if isDone {
+				r.endListedInSums(target, target.latest+r.interval/2)
+			}
+			return isDone
+		})
 	}
 }
 
@@ -118,7 +129,9 @@ func (r *request) updateList(list *targetList, state *sender.State) {
 	for _, t := range state.Targets {
 		k, identity := r.exporterOf("", upWith(t.Labels)), r.identityOfUp(t.Labels)
 		// An earlier relay may have got the scrapes that the first list shows.
-		target := cmp.Or(list.targets[k][identity], &listedTarget{labels: t.Labels, latest: t.Scraped * one(list.state == nil)})
+		target := cmp.Or(list.targets[k][identity], &listedTarget{
+			key: k, identity: identity, labels: t.Labels, isNew: list.state != nil, latest: t.Scraped * one(list.state == nil),
+		})
 		if target.since == 0 && t.Scraped != target.latest && r.isPlausible(t.Scraped) {
 			target.since, target.noticed = t.Scraped, r.now
 		}
@@ -137,12 +150,11 @@ func (r *request) updateList(list *targetList, state *sender.State) {
 	for k, targets := range list.targets {
 		for identity, target := range targets {
 			if next[k][identity] == nil {
-				dropped[identity] = r.now
-				r.endListedInSums(target, target.latest+cadence.Hold(r.interval))
+				dropped[identity], list.leaving = r.now, append(list.leaving, target)
 			}
 		}
 	}
-	*list = targetList{state, next, dropped}
+	*list = targetList{state, next, dropped, list.leaving}
 	maps.DeleteFunc(r.listings.heard, func(_ instanceKey, targets map[string]*hearing) bool {
 		maps.DeleteFunc(targets, func(_ string, h *hearing) bool { return h.last < r.now-patience })
 		return len(targets) == 0
@@ -193,18 +205,24 @@ func (r *request) firstHeard(list *targetList, k instanceKey, identity string) (
 	return first
 }
 
-func (r *request) reviewListed(list *targetList, k instanceKey, identity string, target *listedTarget) {
-	before, first := *target, r.firstHeard(list, k, identity)
+// reviewListed declares a target that has not been heard in time. It tells whether all is done for the scrapes that the list has shown.
+func (r *request) reviewListed(list *targetList, target *listedTarget) (isDone bool) {
+	if target.since == 0 || target.isSettled {
+		return true
+	}
+	before, first := *target, r.firstHeard(list, target.key, target.identity)
 	r.undo = append(r.undo, func() { *target = before })
 	switch {
-	case first != 0 && first <= target.since+r.interval/2, r.scraped[[2]string{k.job, k.instance}]:
+	case first != 0 && first <= target.since+r.interval/2, r.scraped[[2]string{target.key.job, target.key.instance}]:
 		target.isSettled = true
 	case first == 0 && list.state.Filtering == sender.Hidden, target.declared == target.latest:
-		return
-	case r.now < target.noticed+r.settling() || r.listings.newest < target.since+r.settling(): // it may be on its way
-		return
+		return true
+	case r.now < r.clock.after("", target.since, target.noticed, r.settling()): // it may be on its way
+		return false
+	case !target.isNew && r.listings.newest < target.since+r.settling(): // its sender may not write here yet, or be behind with all that it had
+		return false
 	default:
-		r.warn("unheard", "a sender has scraped a target whose samples have not come, so their time is unknown", "target", identity)
+		r.warn("unheard", "a sender has scraped a target whose samples have not come, so their time is unknown", "target", target.identity)
 		r.declareListed(target, first)
 		// Its streams may begin a little after its up.
 		target.declared, target.isSettled = target.latest, first != 0 && target.latest > first+cadence.Hold(r.interval)
@@ -212,6 +230,7 @@ func (r *request) reviewListed(list *targetList, k instanceKey, identity string,
 	if first != 0 {
 		r.endListedInSums(target, first)
 	}
+	return true
 }
 
 // declareListed sees to it that the sources which a target feeds, or would, begin with its first scrape. It has been heard
@@ -230,6 +249,9 @@ func (r *request) declareListed(target *listedTarget, first int64) {
 		if report := r.reportOf(v, selection.Up); report.target != nil {
 			due(key{v.machine, v.ruleFor(selection.ReportName(v.outlet.name, selection.Up), report.target)})
 		}
+	}
+	if first == 0 {
+		r.sight(&sent{labels: up.labels, samples: []prompb.Sample{{Timestamp: target.since}}}, exporterWitness(target.key.job, target.key.instance))
 	}
 	for t := max(target.since, target.declared+r.interval); t < cmp.Or(first, target.latest+r.interval)-r.interval/2; t += r.interval {
 		up.samples = append(up.samples, prompb.Sample{Timestamp: t})

@@ -118,6 +118,19 @@ var storiesOfLists = map[string]func(selector){
 		}
 		s.expectTotal("jobs", 0, 4, 8, 8)
 	},
+	"a target that comes and goes while nothing is delivered is a hole, under its labels": func(s selector) {
+		s.also(func(cfg *Config) { cfg.PassLabels = []string{"rack"} })
+		s.restart("jobs")
+		l, brief := s.withSender(plainSender), fmt.Sprintf(`rack="b",instance="%s-2"`, s.machine)
+		l.lists(s.at(0), "")
+		s.send(s.scrape(s.at(0), "", "jobs 5")...)
+		l.lists(s.at(1), "", brief)
+		l.lists(s.at(2), "")
+		s.pass(2 * time.Minute)
+		s.machine += "-2"
+		s.awaitUnknown("jobs", 1, `rack="b"`)
+		s.awaitUnknown("load", 1, `rack="b"`)
+	},
 	"a sum waits for them too, also over a restart": func(s selector) {
 		s.dir = s.t.TempDir()
 		s.restart("sum(jobs)")

@@ -40,7 +40,7 @@ type State struct {
 	Clock Clock
 }
 
-// Target is one that the sender scrapes.
+// Target is an endpoint that the sender scrapes.
 type Target struct {
 	// Labels are the labels with which its up is sent, without the name.
 	Labels map[string]string

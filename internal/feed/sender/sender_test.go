@@ -41,7 +41,8 @@ func expectState(t *testing.T, r *Reader, want State) {
 	if got.Clock.Date.IsZero() || got.Clock.Answered.Before(got.Clock.Asked) {
 		t.Errorf("the clock is %+v", got.Clock)
 	}
-	if got.Clock = (Clock{}); !reflect.DeepEqual(got, want) {
+	got.Clock = Clock{}
+	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
