@@ -11,14 +11,12 @@ The argument ends as soon as any program has been told: each is then an ordinary
 | lost-spool-alone-knew-machine | The same, and its spool is then lost | The machine was installed later | The same |
 | unheard-target-is-not-in-sum | A sender loses a target's first scrapes whole | The target was added later | A list of targets, which remote write does not have. The relay's own `--scrape` has |
 | `TestOpenATargetThatIsAwayPassesForRelabelled` | A second target of one job and instance begins while the first is cut off | The first has got other labels | The first one's backlog |
-| `TestOpenATwinThatIsFirstHeardWithNewLabelsCountsTwice` | One twin is reloaded first, and its earlier scrapes have not come | Two senders scrape two targets | Those earlier scrapes, but the second target is declared by then |
 | lost-first-samples-pass-for-filter | A sender has lost all samples of a job so far, but for `up` and the count | A filter drops them, and the job has no such metric | A whole scrape of that job, after which the time becomes a hole |
 | undeclared-sum-passes-for-series | A stream is a recording rule's sum, and is asked by a label that it lost | It is one series that never had the label | A declaration. To refuse every label that a stream lacks would end `by (gpu)` wherever one machine has no GPU |
 | step-beyond-hold-passes-for-pause | A producer reads less often than the hold that was declared for it | Its machine is off between the readings | The producer stating its hold, as the agent and the relay do |
 | whole-vm-copy-passes-for-cut-off-original | A virtual machine is copied whole, and its original is cut off | It was rebooted | The original's link |
 | early-vouch-lacks-move | A machine moves after the last backup, and the restore is vouched for before its agent connects | It died at its old site | That agent's link, or repeating the move before the vouch |
 | `TestOpenATargetThatIsAwayPassesForRelabelled` | A second target of a job and instance begins while the first is silent | The target got new labels | The first one's backlog |
-| a twin that is first heard with new labels | One sender of a pair is reloaded before the relay has heard it | Two senders probe one instance under their own labels | The other twin's reload, which comes later |
 
 ## What the fourth version did not record
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
@@ -176,4 +178,19 @@ func TestDoubles(t *testing.T) {
 			storiesOfDoubles[name](newSelector(t, cluster, fmt.Sprint("m", i), "jobs", "up"))
 		})
 	}
+}
+
+// The same bytes come from one Prometheus that probes an instance twice.
+func TestOpenAPairBehindAnotherPrometheusCountsTwice(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "paired", "jobs")
+	for slot := range 4 {
+		s.send(slices.Concat(s.scrape(s.at(slot), `monitor="a"`, "jobs 8"), s.scrape(s.at(slot)+7000, `monitor="b"`, "jobs 8"))...)
+	}
+	s.Drained()
+	var found error
+	if s.total("jobs", 1, 2).Series[0].Lower[0] > 8 {
+		found = errors.New("the target counts twice")
+	}
+	knowntest.Open(t, "counts twice", found)
 }

@@ -1,0 +1,11 @@
+# A pair behind another Prometheus
+
+**The two truths.** Two servers scrape one exporter, differ in `monitor`, and write to a third Prometheus, which writes to the relay: the total is 8. Or one Prometheus has two targets with one job and instance, which differ in `monitor`: it is 16.
+
+**The bytes** are the same connection, the same `User-Agent`, and two `up` series with their counts. So they are behind a proxy that shares its connections and adds no header, or a forwarder whose name we do not know.
+
+**What we tried.** To trust no connection would give every Prometheus with two probes of an instance a hole until it gets a flag. We do that for the programs that mostly forward, and behind a proxy that says so.
+
+**What ends it.** `--sender`, since the third server lists neither target, or `--replica-label monitor`.
+
+`TestOpenAPairBehindAnotherPrometheusCountsTwice` shows it.
