@@ -217,7 +217,7 @@ func (r *request) reviewListed(list *targetList, target *listedTarget) (isDone b
 		target.isSettled = true
 	case first == 0 && list.state.Filtering == sender.Hidden, target.declared == target.latest:
 		return true
-	case r.now < r.clock.after("", target.since, target.noticed, r.settling()): // it may be on its way
+	case r.now < target.noticed+r.settling(): // it may be on its way
 		return false
 	case !target.isNew && r.listings.newest < target.since+r.settling(): // its sender may not write here yet, or be behind with all that it had
 		return false
