@@ -241,9 +241,15 @@ var storiesOfLists = map[string]func(selector){
 		s.with()
 		s.also(func(cfg *Config) { cfg.PassLabels = []string{"gpu"} })
 		s.restart("jobs")
-		s.withSender(func(l *listingSender) { l.rule = "sum by (instance) (slurm_jobs)" })
-		s.send(slices.Concat(s.samples(s.at(0), "", "jobs 8"), s.samples(s.at(0), `instance="`+s.machine+`-2",gpu="l4"`, "jobs 1"))...)
-		s.Drained()
+		l := s.withSender(plainSender)
+		for slot := range 2 { // the first sample comes before the rule is read
+			s.send(slices.Concat(s.samples(s.at(slot), "", "jobs 8"), s.samples(s.at(slot), `instance="`+s.machine+`-2",gpu="l4"`, "jobs 1"))...)
+			s.Drained()
+			l.Lock()
+			l.rule = "sum by (instance) (slurm_jobs)"
+			l.Unlock()
+			l.lists(0)
+		}
 		_, err := s.cluster.Client().Query(s.t.Context(), client.Query{Metric: "load", Match: fmt.Sprintf(`{site=%q,gpu!="l4"}`, s.machine), From: s.at(0), To: s.at(1)})
 		if err == nil {
 			s.t.Error("it is answered as one series")

@@ -109,7 +109,11 @@ func (f *feed) declareRecorded() (isWhole bool) {
 		state := s.Latest()
 		if state == nil {
 			isWhole = false
-		} else if loss, has := state.Lossy[f.rule.Name]; has {
+			continue
+		}
+		// Its rule may be newer than the reading, and a stream that has been called whole stays so.
+		isWhole = isWhole && len(f.stretches) > 0 && f.stretches[0].first+ordinarySkew.Milliseconds() < state.Clock.Asked.UnixMilli()
+		if loss, has := state.Lossy[f.rule.Name]; has {
 			named := slices.DeleteFunc(slices.Clone(loss.Labels), func(name string) bool { return wire.CheckName("a label", name) != nil })
 			summed := &wire.Summed{Labels: named, Mixed: named}
 			if loss.Others {
