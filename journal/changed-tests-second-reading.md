@@ -20,6 +20,9 @@ A test that is changed must stay as strict as it was. Each change below was read
 | | `slowclocks_test.go` of the keeper is deleted | Its code is too. The new test asks no PromQL, where `exact` was still claimed beyond the cluster's time |
 | 2910722d, de998225 | Six stories drop take-ins, two read the substitute, and one expects 2 for a hole | As strict or stricter. The six keep their expectations |
 | 402bae95 | The world loses two promises that every seed was excused from | Stricter. Those cases now break the promises that all readings count and that no hole stays |
+| 2b23ec3d | Tests of waiting readings set the span for backdating to 0 | As strict. They keep their assertions, for the time that a write token still may not date |
+| 361cb13f | The tests with an outside truth use write tokens, and nobody admits | Stricter. `passed_test.go` now demands of a write token the exact totals that it demanded of an administrator |
+| 10f4febe, af8f60f3 | Stories with two probes of one instance name the label in which they differ | As strict about totals. Without that flag such probes may now be a hole, which `TestDoubles` covers |
 
 ## Failures for which the world was blamed
 

@@ -9,3 +9,5 @@
 **What ends it.** `--sender`, since the third server lists neither target, or `--replica-label monitor`.
 
 `TestOpenAPairBehindAnotherPrometheusCountsTwice` shows it.
+
+**A second reader** agrees. Real servers gave 16 behind a third Prometheus, and bounds around 8 with `--sender` or behind vmagent. Equal series and values are no proof of a copy, since two probes can give them too.

@@ -10,3 +10,5 @@ Either that `up` had `a` and has changed, so the stream belongs to `b`. Or it al
 **What ends it.** Not changing the label while the relay is stopped for this upgrade. Later spools keep their witnesses.
 
 `TestOpenALabelOfAnUpChangesLateAfterAnUpgrade` shows it.
+
+**A second reader** agrees, by reading. The spool lacks the fact, and both histories send the same `up` until the other job is heard.

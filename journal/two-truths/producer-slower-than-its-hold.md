@@ -9,3 +9,5 @@
 **What ends it.** `"require_hold": true` in the stream's first declaration, which was accepted and ignored before. A write without a hold then gets 503, and one with a longer hold is refused. A producer that states a hold and does not keep it cannot be helped.
 
 The script `step-beyond-hold-passes-for-pause` shows it, and `TestAFirstDeclarationCanRequireTheHold` the mend.
+
+**A second reader** agrees. A machine that is off in every other slot is unlikely, but a stream that reports only while a job runs has the same numbers and times.
