@@ -41,5 +41,11 @@ The inventory knows the labels of machines and targets, and only the replicas kn
 
 If all series with the value lie in holes, the matcher stays Lacuna's. A positive one then matches no source, which the answer says. A negative one keeps those targets' unseen series, so its bounds hold.
 
-A grouping has no value to go by, and `max by (machine, release) (node_uname_info)` is natural under both meanings. So it is refused, where every series has the label. Refusing where some have it would stop a federation's
-`by (site)` for one exporter. The check is one more listing for each such selector, of four targets if there are over 64. That sample can miss. A flag in the replies would cost nothing, but stored totals do not look at series.
+A grouping has no value to go by, and `max by (machine, release) (node_uname_info)` is natural under both meanings. So it is refused. I first refused only where every series had the label, and took any value that a machine has for Lacuna's.
+An outside test then gave a site an exporter of transfers, to other sites and to its own. `moved{site="ayr"}` was an exact 30 for 15, and `without (site)` added nothing up. Such matchers are now refused too, and `without` drops both labels.
+
+My next try refused wherever some series had an exported label and some had not. The seeded world failed at once, rightly: one of its guests has a `site`, and that stopped every `by (site)`. A series whose own value is Lacuna's looks like one
+without the label, so the replicas now say which of the three each series is.
+
+**What it costs.** One more listing for each selector of series and each of the two labels that it matches or groups by, and a second if the named machines lack the metric. That about doubles the smallest such questions; it was not measured.
+Of over 64 targets, one of each job is listed, and that sample can miss. The lasting mend is a note in the inventory, made at the first write of such a series, as for a broken limit. No other question would then need a listing.

@@ -194,8 +194,10 @@ type Readings struct {
 	// Sites are those that the asker's token is limited to, if it is. The reply is about no others.
 	Sites []string `json:"sites,omitempty"`
 	// Corrections are the voids and retractions that touch it: at most [MaxNamedCorrections], the voids first.
-	Corrections []Correction     `json:"corrections,omitempty"`
-	Sources     []SourceReadings `json:"sources"`
+	Corrections []Correction `json:"corrections,omitempty"`
+	// Warnings name what no series has of the match. Only JSON has them.
+	Warnings []string         `json:"warnings,omitempty"`
+	Sources  []SourceReadings `json:"sources"`
 }
 
 // SourceReadings is one source's report, with its holes listed, and its stored readings.

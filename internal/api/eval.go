@@ -52,7 +52,7 @@ func (s *server) present(w http.ResponseWriter, r *http.Request) error {
 	return s.evaluate(w, r, x, true)
 }
 
-func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Expression, groupsAsWritten bool) error {
+func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Expression, lacunasLabels bool) error {
 	parsed, err := expr.Parse(r.Context(), x.Expr)
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	now := s.Keeper.Now().UnixMilli()
 	request := expr.Request{
 		Expr: parsed, Asker: asker(r), Bound: expr.Variant(x.Bound), Estimate: x.Estimate,
-		MustMatch: !asksForAbsence(parsed), OpenLabels: open, ShowsMissing: true, GroupsAsWritten: groupsAsWritten,
+		MustMatch: !asksForAbsence(parsed), OpenLabels: open, ShowsMissing: true, LacunasLabels: lacunasLabels,
 	}
 	switch {
 	case x.Step != 0 && x.Wait != 0: // the last steps are what it waits for

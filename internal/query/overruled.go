@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -104,41 +105,73 @@ func (e *Service) hasExported(ctx context.Context, snapshot *inventory.Snapshot,
 	if days > mostProbedDays {
 		c.Span.From = max(c.Span.From, end-model.Day)
 	}
-	some, _, err := e.findExported(ctx, c, label)
-	return some, err
+	found, err := e.findOwn(ctx, c, label)
+	return found.other, err
 }
 
-// Of more targets than allProbed, only fewProbed are asked for their labels. The series of one metric mostly have the same.
-const allProbed, fewProbed = 64, 4
-
-// CheckGrouping refuses to group by site or machine if every series has its own value for that label, since either could be meant.
-// It lets a site overrule that of a whole target, because a relay or a copy was told so.
-func (e *Service) CheckGrouping(ctx context.Context, c SeriesChoice, label string) error {
-	targets, err := e.targetsInService(ctx, e.Inventory.Current().Counted(), &c)
-	if len(targets) == 0 {
-		return err
+// CheckUnambiguous refuses an expression that could mean Lacuna's site or machine, or the series' own. It is given a selector whose
+// overruled matchers have been replaced, and whether its series are grouped by the label.
+func (e *Service) CheckUnambiguous(ctx context.Context, c SeriesChoice, label string, grouped bool) (err error) {
+	var ambiguous bool
+	if grouped {
+		var found ownValues
+		found, err = e.sampleOwn(ctx, c, label)
+		ambiguous = found.other && (found.same || !found.none) // a label that only a few series have is not what was grouped by
 	}
-	if n := len(targets); n > allProbed {
-		var machines []string
-		for i := range fewProbed {
-			targets[i] = targets[i*n/fewProbed]
-			machines = append(machines, targets[i].Machine.Name)
+	for i, m := range c.Matchers {
+		if err == nil && !ambiguous && m.Name == label && m.Value != "" && !m.TakesAnyValue() {
+			ambiguous, err = e.mayMeanOwn(ctx, c, i)
 		}
-		few, err := catalog.MatchAny(catalog.MachineLabel, machines)
-		if err != nil {
-			return err
-		}
-		targets, c.Matchers = targets[:fewProbed], append(slices.Clip(c.Matchers), few)
 	}
-	if label == catalog.SiteLabel && slices.ContainsFunc(targets, func(s catalog.Source) bool { return s.FixedLabel(catalog.Exported+label) != "" }) {
-		return nil
-	}
-	if _, all, err := e.findExported(ctx, c, label); !all {
+	if !ambiguous {
 		return err
 	}
 	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid,
-		`the series of %.100s have a label %s of their own, which is answered as %s%[2]s: write that in its place, `+
-			`or add the matcher %[3]s%[2]s=~".*" to go by Lacuna's %[2]s`, c.Names, label, catalog.Exported)
+		`series of %.100s have a label %s of their own, which is answered as %s%[2]s where it differs from Lacuna's: `+
+			`write that in its place, or add the matcher %[3]s%[2]s=~".*" to go by Lacuna's`, c.Names, label, catalog.Exported)
+}
+
+// mayMeanOwn tells whether series have their own label with the value that matcher i names, though a machine has that value too.
+func (e *Service) mayMeanOwn(ctx context.Context, c SeriesChoice, i int) (bool, error) {
+	positive := c.Matchers[i].Positive()
+	if checkSitesNamed(ctx, catalog.Matchers{positive}) != nil {
+		return false, nil
+	}
+	c.Matchers = slices.Clone(c.Matchers)
+	c.Matchers[i] = positive
+	found, err := e.sampleOwn(ctx, c, positive.Name)
+	if err != nil || found != (ownValues{}) {
+		return found.same && found.other, err
+	}
+	c.Matchers[i] = positive.OnExported() // the named machines lack the metric, so another may report on them
+	found, err = e.sampleOwn(ctx, c, positive.Name)
+	return found.other, err
+}
+
+// Up to allProbed targets are all asked for their labels. Of more, one of each name is, and at most fewProbed.
+const allProbed, fewProbed = 64, 16
+
+// sampleOwn is findOwn for a sample of the chosen targets, since the exporters of one job mostly give the same labels.
+func (e *Service) sampleOwn(ctx context.Context, c SeriesChoice, label string) (ownValues, error) {
+	targets, err := e.targetsInService(ctx, e.Inventory.Current().Counted(), &c)
+	if len(targets) == 0 {
+		return ownValues{}, err
+	}
+	if len(targets) > allProbed {
+		var sample []catalog.Source
+		var machines []string
+		for _, s := range targets {
+			if len(sample) < fewProbed && !slices.ContainsFunc(sample, func(o catalog.Source) bool { return o.Metric == s.Metric }) {
+				sample, machines = append(sample, s), append(machines, s.Machine.Name)
+			}
+		}
+		few, err := catalog.MatchAny(catalog.MachineLabel, machines)
+		if err != nil {
+			return ownValues{}, err
+		}
+		targets, c.Matchers = sample, append(slices.Clip(c.Matchers), few)
+	}
+	return e.findOwn(ctx, c, label)
 }
 
 // targetsInService returns the chosen targets that live in the span. It widens the span by their holds, and cuts it to what is kept.
@@ -159,26 +192,30 @@ func (e *Service) targetsInService(ctx context.Context, snapshot *inventory.Snap
 	return found, err
 }
 
-// findExported tells whether some, and whether all, of the chosen series that are stored have their own value for a label.
-func (e *Service) findExported(ctx context.Context, c SeriesChoice, label string) (some, all bool, _ error) {
+// ownValues tells what some series have of their own for a fixed label: no value, the fixed one, or another.
+type ownValues struct{ none, same, other bool }
+
+// findOwn asks about the chosen series that are stored. During an upgrade it finds none.
+func (e *Service) findOwn(ctx context.Context, c SeriesChoice, label string) (found ownValues, _ error) {
+	if e.Inventory.Current().Features < placement.DatedFeatures {
+		return found, nil
+	}
 	q := &points.Question{
 		Grid:    model.Grid{Span: c.Span, Step: c.Span.Length(), Width: c.Span.Length(), Buckets: 1},
-		Metrics: c.Names, Matchers: c.Matchers, Function: points.Labels, By: points.Only(catalog.Exported + label),
-		MaxRows: 2, Cuts: true, // the row of the series without the label comes first
+		Metrics: c.Names, Matchers: c.Matchers, Function: points.OwnLabel, By: points.Only(label), MaxRows: 3,
 	}
 	// No figure rests on this question, so its corrections are not the answer's.
 	err := e.Points(context.WithValue(ctx, basisKey{}, nil), c.Asker, q, func(rows []points.Row) error {
-		labelled := 0
+		kinds := map[string]bool{}
 		for _, row := range rows {
-			if set, _ := row.Labels(new(labels.ScratchBuilder)); !set.IsEmpty() {
-				labelled++
-			}
+			set, _ := row.Labels(new(labels.ScratchBuilder))
+			kinds[set.Get(label)] = true
 		}
-		some, all = labelled > 0, labelled > 0 && labelled == len(rows)
+		found = ownValues{kinds[points.OwnNone], kinds[points.OwnSame], kinds[points.OwnOther]}
 		return nil
 	})
 	if wire.HasCode(err, wire.CodeNoMatch) {
-		return false, false, nil
+		return found, nil
 	}
-	return some, all, err
+	return found, err
 }

@@ -6,6 +6,6 @@
 
 **Cause.** The architecture is answered as `exported_machine`, and the matcher saw the host's name.
 
-**Fix.** A matcher whose value [only the series have](../added-labels.md#a-series-own-site-or-machine) tests their own label. A grouping that could mean either is refused.
+**Fix.** A matcher whose value [only the series have](../added-labels.md#a-series-own-site-or-machine) tests their own label. What could mean either is refused, and `without` drops both.
 
-**Tests.** `TestAMatcherMeansTheSeriesOwnLabelIfOnlyThatHasItsValue` and `TestAMatcherForAnOverruledValueOfAMachinesLabelIsRefused`.
+**Tests.** `TestAMatcherMeansTheSeriesOwnLabelIfOnlyThatHasItsValue`, `TestWhatCouldMeanASeriesOwnLabelIsRefusedAndWithoutDropsBoth` and `TestAMatcherForAnOverruledValueOfAMachinesLabelIsRefused`.

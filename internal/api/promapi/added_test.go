@@ -171,7 +171,7 @@ func TestAMatcherForAnOverruledValueOfAMachinesLabelIsRefused(t *testing.T) {
 	a := startArchive(t)
 	a.relayed(t, wire.Machine{Name: "wn1", Site: "ayr", Labels: map[string]string{"cpu": "epyc"}}, nil, nodeExporter(10, "x86_64"))
 	a.expectValues(t, "", map[string]string{
-		`sum(node_cpu{cpu!="0"})`: "refused: exported_cpu", `sum(node_cpu{cpu="epyc"})`: "5", `sum(node_cpu{cpu!="xeon"})`: "5",
+		`sum(node_cpu{cpu!="0"})`: "refused: exported_cpu", `sum(node_cpu{cpu="epyc"})`: "5", `sum without (cpu) (node_cpu)`: "5", `sum(node_cpu{cpu!="xeon"})`: "5",
 	})
 }
 
@@ -253,4 +253,38 @@ func TestReadingsWarnOfAMatchThatIsMisspelt(t *testing.T) {
 			t.Errorf("%s gives %s", match, body)
 		}
 	}
+}
+
+// The head node reports transfers to several sites, and the jobs on each machine.
+func TestWhatCouldMeanASeriesOwnLabelIsRefusedAndWithoutDropsBoth(t *testing.T) {
+	t.Parallel()
+	a := startTwoNodes(t)
+	a.relayed(t, wire.Machine{Name: "head", Site: "ayr"}, map[string]string{"instance": "head:9341"}, func(int) []scrape.Sample {
+		return []scrape.Sample{
+			{Series: seriesOf("node_sent", "site", "cern"), Value: 7}, {Series: seriesOf("node_sent", "site", "ral"), Value: 7},
+			{Series: seriesOf("node_moved", "site", "cern"), Value: 5}, {Series: seriesOf("node_moved", "site", "ayr"), Value: 5},
+			{Series: seriesOf("node_slots", "site", "cern"), Value: 1}, {Series: seriesOf("node_slots"), Value: 3},
+			{Series: seriesOf("node_jobs", "machine", "wn1"), Value: 2}, {Series: seriesOf("node_jobs", "machine", "wn2"), Value: 3},
+		}
+	})
+	a.relayed(t, wire.Machine{Name: "far", Site: "bern"}, map[string]string{"site": "bern"}, func(int) []scrape.Sample {
+		return []scrape.Sample{{Series: seriesOf("node_got", "exported_site", "cern"), Value: 1}, {Series: seriesOf("node_got"), Value: 2}}
+	})
+	a.expectValues(t, "", map[string]string{
+		`sum without (site) (node_sent)`:                           "14",
+		`sum without (instance, machine) (node_uname_info)`:        "2",
+		`sum without (instance) (node_uname_info)`:                 "1 1",
+		`node_load1 * ignoring (machine, release) node_uname_info`: "10 50",
+		`sum without (site) (node_got{machine="far"})`:             "1 2",
+		`sum without (site) (node_sent{exported_site=~".*"})`:      "7 7",
+		`sum(node_sent{site="ayr"})`:                               "14",
+		`sum(node_moved{site="ayr"})`:                              "refused: exported_site",
+		`sum(node_moved{site!="ayr"})`:                             "refused: exported_site",
+		`sum by (site) (node_moved)`:                               "refused: exported_site",
+		`sum(node_moved{site="ayr",exported_site=~".*"})`:          "10",
+		`sum by (site) (node_slots{site="ayr"})`:                   "4",
+		`node_jobs{machine="wn1"}`:                                 "refused: exported_machine",
+		`node_jobs{machine="head"}`:                                "2 3",
+		`node_sent{machine="wn1"}`:                                 "",
+	})
 }

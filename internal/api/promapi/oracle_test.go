@@ -2,6 +2,7 @@ package promapi_test
 
 import (
 	"math"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -102,7 +103,11 @@ func oracle(t *testing.T, sources []*source, expr string, r v1.Range) (points, p
 	return p, kind
 }
 
+// leavingRackOut finds the lists that also leave out a series' own rack, which the fixtures give Prometheus as exported_rack.
+var leavingRackOut = regexp.MustCompile(`(without|ignoring) ?\([^)]*\brack\b`)
+
 func prometheusOn(t *testing.T, sources []*source, expr string, r v1.Range) (points, parser.ValueType, error) {
+	expr = leavingRackOut.ReplaceAllString(expr, "$0, exported_rack")
 	truth := &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(_ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 			list := &seriesList{SeriesSet: storage.EmptySeriesSet()}

@@ -55,7 +55,7 @@ func namesWhatCouldMislead(b *tab, _ string) {
 		b.open(page + "&metric=slurm_jobs&by=site&match=" + url.QueryEscape(`account="atlass"`))
 		b.shows("#notes", "passes the match")
 		b.enter("[name=match]", `account="atlas"`)
-		b.until(`document.querySelector("#verdict").textContent === "Complete" && !document.querySelector("#notes").textContent`)
+		b.until(`document.querySelector("#verdict").textContent === "Complete" && !document.querySelector("#notes").textContent.includes("match")`)
 	})
 	part("a long name in the heat map", func(b *tab) {
 		b.open(page)

@@ -95,7 +95,7 @@ func (r *rewriter) aggregation(e parser.AggregateExpr, needsMachine bool) (parse
 	e.Param, _ = r.rewrite(e.Param, false)
 	outer := keeping(e.Grouping, namesInstance)
 	if e.Without {
-		outer = inner.without(e.Grouping, namesInstance)
+		outer, e.Grouping = inner.without(e.Grouping, namesInstance), r.withExported(e.Grouping, e.Expr)
 		if !needsMachine && (outer.machine == stale || outer.machine == carried && namesInstance) {
 			e.Grouping, outer.machine = append(slices.Clip(e.Grouping), catalog.MachineLabel), dropped
 		}
@@ -183,6 +183,9 @@ func (r *rewriter) binary(e parser.BinaryExpr, needsMachine bool) (parser.Expr, 
 	case keepsFewer:
 		result = left.without(m.MatchingLabels, namesInstance)
 	}
+	if !m.On {
+		m.MatchingLabels = r.withExported(m.MatchingLabels, &e)
+	}
 	if !m.On && !slices.Contains(m.MatchingLabels, catalog.MachineLabel) {
 		ignore := func(label string, inResult *fate) {
 			m.MatchingLabels = append(slices.Clip(m.MatchingLabels), label)
@@ -236,16 +239,36 @@ func (r *rewriter) namesInstance(names []string, part parser.Expr) bool {
 	if len(names) == 0 || slices.Contains(names, catalog.InstanceLabel) {
 		return len(names) > 0
 	}
-	namesIt := func(s catalog.Source) bool {
+	return r.anyTarget(part, func(s catalog.Source) bool {
 		return slices.ContainsFunc(s.Target.Labels, func(l catalog.Label) bool {
 			return slices.Contains(names, l.Name) && isAddressOf(s.Machine.Name, l.Value)
 		})
+	})
+}
+
+// withExported adds, to the labels that an operator leaves out of a part's series, those under which Lacuna may have put the series'
+// own values. Where a target has the label as its machine does, any exported one is the sender's, and stays as it would there.
+func (r *rewriter) withExported(names []string, part parser.Expr) []string {
+	all := slices.Clip(names)
+	for _, name := range names {
+		overrules := func(s catalog.Source) bool {
+			value := s.Machine.Label(name)
+			return value != "" && !slices.Contains(s.Target.Labels, catalog.Label{Name: name, Value: value})
+		}
+		if r.Inventory.Current().HasLabel(name) && !namesLabel(r.written, catalog.Exported+name) && r.anyTarget(part, overrules) {
+			all = append(all, catalog.Exported+name)
+		}
 	}
+	return all
+}
+
+// anyTarget tells whether one of the targets that a part selects passes a test.
+func (r *rewriter) anyTarget(part parser.Expr, passes func(catalog.Source) bool) bool {
 	return slices.ContainsFunc(parser.ExtractSelectors(part), func(matchers []*labels.Matcher) bool {
 		s := NewSelector(matchers)
 		targets, err := r.Archive.Targets(r.ctx, r.Asker, r.Inventory.Current(), s.Names, s.Machines)
 		r.err = cmp.Or(r.err, err)
-		return slices.ContainsFunc(targets, func(in catalog.Selected) bool { return slices.ContainsFunc(in.Sources, namesIt) })
+		return slices.ContainsFunc(targets, func(in catalog.Selected) bool { return slices.ContainsFunc(in.Sources, passes) })
 	})
 }
 

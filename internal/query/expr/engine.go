@@ -43,7 +43,7 @@ type Archive interface {
 	) error
 	Points(ctx context.Context, asker string, q *points.Question, use func([]points.Row) error) error
 	OverruledMatchers(ctx context.Context, c query.SeriesChoice) ([]int, error)
-	CheckGrouping(ctx context.Context, c query.SeriesChoice, label string) error
+	CheckUnambiguous(ctx context.Context, c query.SeriesChoice, label string, grouped bool) error
 	// Targets, Narrow and Run work in the asker's share of the cores.
 	Targets(ctx context.Context, asker string, s *inventory.Snapshot, names, matchers catalog.Matchers) ([]catalog.Selected, error)
 	Narrow(
@@ -101,8 +101,8 @@ type Request struct {
 	ForRule bool
 	// ShowsMissing tells that the asker sees each point's count, even if the expression does not choose that variant.
 	ShowsMissing bool
-	// GroupsAsWritten tells that site and machine in a grouping are Lacuna's, even if the series have their own.
-	GroupsAsWritten bool
+	// LacunasLabels tells that site and machine are Lacuna's wherever they could also be the series' own.
+	LacunasLabels bool
 	// Ties makes complete figures equal if rounding cannot tell them apart; see [bounds.Ties].
 	Ties  bool
 	Asker string

@@ -60,7 +60,9 @@ func (emptyArchive) OverruledMatchers(context.Context, query.SeriesChoice) ([]in
 	return nil, nil
 }
 
-func (emptyArchive) CheckGrouping(context.Context, query.SeriesChoice, string) error { return nil }
+func (emptyArchive) CheckUnambiguous(context.Context, query.SeriesChoice, string, bool) error {
+	return nil
+}
 
 func (emptyArchive) Targets(context.Context, string, *inventory.Snapshot, catalog.Matchers, catalog.Matchers) ([]catalog.Selected, error) {
 	return nil, nil

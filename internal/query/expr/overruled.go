@@ -12,8 +12,8 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// useOwnLabels points the matchers that evidently mean a series' own site or machine at the exported label, and refuses the groupings
-// that could mean either. It changes the selectors of the expression in place, but not their matchers.
+// useOwnLabels points the matchers that evidently mean a series' own site or machine at the exported label, and refuses what
+// could mean either. It changes the selectors of the expression in place, but not their matchers.
 func (e *evaluation) useOwnLabels() (err error) {
 	if !e.Inventory.Current().MayHaveTargets() || len(parser.ExtractSelectors(e.Expr)) > maxSelectors {
 		return nil
@@ -49,8 +49,8 @@ func (e *evaluation) useOwnLabelsOf(selector *parser.VectorSelector, path []pars
 		selector.LabelMatchers[k] = &labels.Matcher{Type: m.Type, Name: s.Machines[i].Name, Value: m.Value}
 	}
 	for _, label := range []string{catalog.MachineLabel, catalog.SiteLabel} {
-		if err == nil && !e.GroupsAsWritten && groupsBy(label, selector, path) && !namesLabel(e.written, catalog.Exported+label) {
-			err = e.Archive.CheckGrouping(e.ctx, choice, label)
+		if err == nil && !e.LacunasLabels && !namesLabel(e.written, catalog.Exported+label) {
+			err = e.Archive.CheckUnambiguous(e.ctx, choice, label, groupsBy(label, selector, path))
 		}
 	}
 	return err

@@ -23,7 +23,13 @@ const (
 	Labels = "labels"
 	// LabelNames is Labels with a row for each name of a label.
 	LabelNames = "label names"
+	// OwnLabel asks what the series have of their own for the one fixed label of the grouping. Its rows give that label the values below.
+	// Only a cluster with placement.DatedFeatures may be asked it.
+	OwnLabel = "own label"
 )
+
+// A series has no value of its own for a fixed label, or the fixed value, or another.
+const OwnNone, OwnSame, OwnOther = "none", "same", "other"
 
 // NameLabel has the name of a series' metric.
 const NameLabel = "__name__"
@@ -62,7 +68,9 @@ const (
 )
 
 // Lists tells whether the question needs no values.
-func (q *Question) Lists() bool { return q.Function == Labels || q.Function == LabelNames }
+func (q *Question) Lists() bool {
+	return q.Function == Labels || q.Function == LabelNames || q.Function == OwnLabel
+}
 
 // Range returns the time that it reads. Nothing was taken before 1970.
 func (q *Question) Range() model.Span { return model.Span{From: max(q.From, 0), To: q.To} }
