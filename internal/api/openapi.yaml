@@ -1361,6 +1361,7 @@ components:
           properties:
             sites: {type: array, description: Those that the token is limited to., items: {type: string}}
             corrections: {$ref: "#/components/schemas/NamedCorrections"}
+            warnings: {type: array, items: {type: string}, description: "What no series has of the match. Only JSON has them."}
             sources:
               type: array
               items:

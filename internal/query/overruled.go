@@ -169,7 +169,7 @@ func (e *Service) sampleOwn(ctx context.Context, c SeriesChoice, label string) (
 		if err != nil {
 			return ownValues{}, err
 		}
-		targets, c.Matchers = sample, append(slices.Clip(c.Matchers), few)
+		c.Matchers = append(slices.Clip(c.Matchers), few)
 	}
 	return e.findOwn(ctx, c, label)
 }

@@ -288,3 +288,20 @@ func TestWhatCouldMeanASeriesOwnLabelIsRefusedAndWithoutDropsBoth(t *testing.T) 
 		`node_sent{machine="wn1"}`:                                 "",
 	})
 }
+
+// Too many targets allow the metric for all to be asked, and only that of another job has it.
+func TestADoubtIsFoundInOneJobAmongManyTargets(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	machines := []wire.Machine{slurm("zeus", "ayr", "transfers")}
+	for i := range 70 {
+		machines = append(machines, slurm(fmt.Sprint("wn", i), "ayr", "slurm"))
+	}
+	a.declareAll(t, machines...)
+	s, err := scrape.New(scrape.Sample{Series: seriesOf("slurm_moved", "site", "cern"), Value: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.scrapes(t, "zeus", "transfers", 1, slices.Repeat([]scrape.Scrape{s}, 10)...)
+	a.expectValues(t, "", map[string]string{`sum by (site) (slurm_moved)`: "refused: exported_site"})
+}
