@@ -29,7 +29,7 @@ func (s *server) takeIn(w http.ResponseWriter, r *http.Request) error {
 	}
 	var from int64
 	if caller := callerOf(r); !caller.IsAdmin() {
-		from = time.Now().UnixMilli() - snapshot.Cluster.BackdatingSpan()
+		from = time.Now().UnixMilli() - snapshot.BackdatingSpan()
 		terms = slices.DeleteFunc(terms, func(m *catalog.Machine) bool {
 			return !caller.CanWrite(m.Site) || !caller.CanWrite(snapshot.Machine(m.Name).Site) || m.Label(wire.MaybeDouble) != ""
 		})

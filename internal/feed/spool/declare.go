@@ -18,8 +18,6 @@ type declarer struct {
 	copies  []Source
 	limits  map[string]Limits
 	expired int64
-	// tellsPlain and tellsSince are copies of [Spool.takesPlain] and [Spool.takesSince].
-	tellsPlain, tellsSince bool
 	// backdating is a copy of [Spool.backdating], and unadmitted holds the machines whose admission has been refused.
 	backdating int64
 	unadmitted map[string]bool
@@ -74,8 +72,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	}
 	s.mu.Lock()
 	s.enterArchive()
-	d := &declarer{Spool: s, archive: archive, limits: s.cfg.Limits, expired: s.horizon, tellsPlain: s.takesPlain, taken: map[string]bool{}}
-	d.tellsSince = s.takesSince
+	d := &declarer{Spool: s, archive: archive, limits: s.cfg.Limits, expired: s.horizon, taken: map[string]bool{}}
 	d.backdating, d.unadmitted = s.backdating, map[string]bool{}
 	s.mu.Unlock()
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
@@ -84,7 +81,6 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	d.limited, d.refusedTails = map[string]bool{}, map[string]bool{}
 	// To declare a machine whose readings have all expired would bring it back from retirement.
 	d.copies = slices.DeleteFunc(sources, func(source Source) bool { return source.reach() <= d.expired })
-	d.postponeTargets()
 	if len(d.copies) == 0 {
 		return nil
 	}

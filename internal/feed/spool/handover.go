@@ -145,7 +145,7 @@ func (d *declarer) advanceHandover(a *ask) {
 	latest, _ := d.latest(a.entry.Name)
 	for i := range a.family {
 		stream := &a.family[i]
-		if a.returned == 0 && d.takesSince && !d.unresumed[latest.Name] && slices.Contains(slices.Concat(a.ending, a.beginning), stream.Metric) {
+		if a.returned == 0 && !d.unresumed[latest.Name] && slices.Contains(slices.Concat(a.ending, a.beginning), stream.Metric) {
 			d.advanceStream(a, stream, &latest)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // kindHealth is the kind of key under which the spool's log has the record of a machine's collectors.
@@ -71,11 +72,11 @@ func (s *Spool) holdFailure(source *Source, e entry) bool {
 		source.holdList(e.scrape.key)
 		return true
 	}
-	if s.takesFailures || e.scrape == nil || !e.scrape.list.hasFailure() {
+	if s.isDated() || e.scrape == nil || !e.scrape.list.hasFailure() {
 		return false
 	}
 	source.holdList(e.scrape.key)
-	if s.takesTargets { // or it has yet to say what it takes
+	if s.features != 0 { // or it has yet to say what it takes
 		s.warnFeatures.Do(func() {
 			s.cfg.Log.Error("scrapes in which a collector has failed wait in the spool until the archive takes them: upgrade all its nodes")
 		})
@@ -91,10 +92,12 @@ func (l *list) hasFailure() bool {
 	return *l.failed
 }
 
-// noteTakesFailures lets the scrapes go that holdFailure has kept.
-func (s *Spool) noteTakesFailures(takes bool) {
-	if takes && !s.takesFailures {
+// noteFeatures takes note of the archive's set, and lets the scrapes go that holdFailure has kept for a later one.
+func (s *Spool) noteFeatures(features int) {
+	if features > s.features {
 		s.releaseLists()
 	}
-	s.takesFailures = takes
+	s.features = features
 }
+
+func (s *Spool) isDated() bool { return s.features >= wire.DatedFeatures }

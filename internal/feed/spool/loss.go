@@ -126,7 +126,7 @@ func (d *declarer) doubtVoided(l *loss, void wire.Correction, was, listed []clie
 			}
 			voided := model.Span{From: max(void.From, d.expired), To: min(void.To, d.now)}.Intersect(slotsOf(&was[i], s))
 			for _, span := range without(voided, model.Union(settled, math.MaxInt)) {
-				if d.isDated {
+				if d.isDated() {
 					l.voids = append(l.voids, wire.Correction{ID: void.ID, Kind: wire.LostVoid, Metric: metric, From: span.From, To: span.To, Reason: void.Reason})
 				} else {
 					l.retracted[metric] = append(l.retracted[metric], span)

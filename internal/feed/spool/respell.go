@@ -343,7 +343,7 @@ func (d *declarer) replacesLatest(r *respelling) bool {
 		}
 	}
 	r.ends, r.entry.Since, r.entry.Streams = r.from, new(r.from+1), streams
-	return d.tellsSince
+	return true
 }
 
 // endsAtSpell readies an ask for the second kind of place, if that is the one to try.

@@ -46,7 +46,7 @@ func (d *declarer) planResumptions(asks []*ask) error {
 	byID := map[uint64]*ask{}
 	for _, a := range asks {
 		latest, _ := d.latest(a.entry.Name)
-		for i := 0; i < len(a.family) && latest.End == nil && !d.unresumed[latest.Name] && d.takesSince; i++ {
+		for i := 0; i < len(a.family) && latest.End == nil && !d.unresumed[latest.Name]; i++ {
 			source := &a.family[i]
 			if d.mayResume(source) {
 				a.putOffPeriods(&latest)
@@ -207,7 +207,7 @@ func (s *Source) beginsTarget(slot int64) bool {
 // noteAwaitedTerm holds a source's scrapes back if they count only in a term that it has yet to get.
 func (d *declarer) noteAwaitedTerm(source *Source, latest *life) {
 	source.awaitsTermFrom = 0
-	if latest.Target == nil || latest.End != nil || !d.takesSince || source.double || !d.runsNow(source) || source.target.countsIn(latest.Target) {
+	if latest.Target == nil || latest.End != nil || source.double || !d.runsNow(source) || source.target.countsIn(latest.Target) {
 		return
 	}
 	source.awaitsTermFrom, source.wantsTerm, d.unsettled[source] = source.Next, true, true

@@ -91,9 +91,8 @@ type Spool struct {
 	maxSources int
 	// byName finds the sources that are being numbered, by the caller's names for them.
 	byName map[name]*Source
-	// substitutes has the sources that are such, and isDated says that the archive has [wire.DatedFeatures].
+	// substitutes has the sources that are such.
 	substitutes map[*Source]bool
-	isDated     bool
 	// selected is what [Spool.Select] was given.
 	selected map[string][]client.Rule
 	// renamed holds the archive's name for each machine whose own was in use.
@@ -145,8 +144,8 @@ type Spool struct {
 	// archive is the id of the archive in which the sources are declared, and answering that of the one which last
 	// told its time. Only the goroutine that settles changes the first.
 	archive, answering string
-	// takesPlain says that the archive can be told that a stream is no sum.
-	takesPlain, takesTargets, takesRefused, takesSince, takesFailures bool
+	// features is the archive's set, or zero until it has told its time.
+	features int
 	// backdating is the archive's [wire.Times.Backdating].
 	backdating int64
 	// unasked has the machines whose records of collectors have questions, and whether their scrapes wait for the answers.

@@ -31,7 +31,7 @@ func (s *Source) isSubstitute() bool { return wire.IsSubstitute(s.Metric) }
 func (s *Spool) substitute(source *Source, e entry) (_ entry, ok bool) {
 	isDoubtful := source.isAside() || source.double || source.disputed != 0 || source.displacedAt(e.time) != nil ||
 		slices.ContainsFunc(slices.Concat(source.told, source.retracted), func(wrong model.Span) bool { return wrong.Contains(e.time) })
-	if !s.isDated || e.isMark() || e.isInquiry() || isDoubtful || e.scrape != nil && e.scrape.count > wire.DefaultQuota {
+	if !s.isDated() || e.isMark() || e.isInquiry() || isDoubtful || e.scrape != nil && e.scrape.count > wire.DefaultQuota {
 		return e, false
 	}
 	sub := s.substituteFor(source, e)

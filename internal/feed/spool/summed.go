@@ -3,7 +3,6 @@ package spool
 import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Sum adds to the labels that a source has summed away. Its readings wait until its stream says so.
@@ -18,7 +17,7 @@ func (tx *Tx) Sum(s *Source, labels *client.Summed) {
 	}
 }
 
-// Plain says that a source's readings are no sums. Its stream is told so once the archive allows, but nothing waits for that.
+// Plain says that a source's readings are no sums. Its stream is told so, but nothing waits for that.
 func (tx *Tx) Plain(s *Source) {
 	if !s.plain && s.Start != 0 {
 		tx.spool.redeclare(s)
@@ -26,26 +25,9 @@ func (tx *Tx) Plain(s *Source) {
 	s.plain = true
 }
 
-// noteFeatures has the plain sources declared again when they can first be called so.
-func (s *Spool) noteFeatures(features int) {
-	took := s.takesPlain
-	s.isDated = features >= wire.DatedFeatures
-	s.takesPlain, s.takesTargets = features >= wire.SummedFeatures, features >= wire.TargetFeatures
-	s.takesRefused, s.takesSince = features >= wire.RefusedFeatures, features >= wire.SinceFeatures
-	s.noteTakesFailures(features >= wire.DatedFeatures)
-	if took || !s.takesPlain {
-		return
-	}
-	for _, source := range s.byName {
-		if source.plain && source.Start != 0 {
-			s.redeclare(source)
-		}
-	}
-}
-
-// noSum returns the list of a source that is known to be no sum, if the archive takes that, or else nil.
+// noSum returns the list of a source that is known to be no sum, or else nil.
 func (d *declarer) noSum(s *Source) *client.Summed {
-	if !s.plain || s.summed != nil || !d.tellsPlain {
+	if !s.plain || s.summed != nil {
 		return nil
 	}
 	return &client.Summed{Complete: true}

@@ -146,28 +146,6 @@ func (s *Source) widerProfile(listed *client.Target) *client.Target {
 	return &client.Target{Profile: widest}
 }
 
-// postponeTargets takes them out of the copies while the archive has no targets, so that they hold up no stream.
-func (d *declarer) postponeTargets() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.takesTargets {
-		return
-	}
-	d.copies = slices.DeleteFunc(d.copies, func(copied Source) bool {
-		if source := d.sources[copied.id]; source != nil && source.target != nil {
-			d.postpone(source, client.CodeUnavailable)
-			if !source.refused {
-				source.refused = true
-				d.resweep()
-			}
-			d.warnFeatures.Do(func() {
-				d.cfg.Log.Error("scrapes wait in the spool until the archive takes them: upgrade all its nodes")
-			})
-		}
-		return copied.target != nil
-	})
-}
-
 // declaredAt returns the target that takes a source's scrape of time t, and its shape.
 func (s *Source) declaredAt(t int64) (*client.Target, uint64) {
 	if p := s.displacedAt(t); p != nil {

@@ -244,7 +244,7 @@ func (d *declarer) planReturns(a *ask, returns map[uint64]int64) {
 		stream := d.newStream(source)
 		stream.Start, stream.Waiting = nil, nil
 		a.entry.Streams[source.Metric], a.wanted[i].period = stream, source.Period
-		if r := (resumption{returns[source.id], stream}); d.takesSince && a.returned == 0 {
+		if r := (resumption{returns[source.id], stream}); a.returned == 0 {
 			a.resuming[source.Metric], a.awaiting[source.Metric] = r, r
 		}
 		if isAlone {

@@ -44,7 +44,7 @@ func (s *Spool) noteUnnamed(metric string, target *Target, period client.Duratio
 
 // standIn has the machine [Config.Unnamed] stand for a source that the archive will not declare.
 func (d *declarer) standIn(source *Source) {
-	if source.local == d.cfg.Unnamed || source.Next == source.stoodIn || d.takesRefused && source.has(refused) {
+	if source.local == d.cfg.Unnamed || source.Next == source.stoodIn || source.has(refused) {
 		return
 	}
 	ran := model.Span{From: max(d.firstSlot(source), source.stoodIn), To: source.Next - int64(source.Period) + 1}

@@ -174,7 +174,7 @@ func (s *Spool) allUnplaced() (all unplaced, isLive bool) {
 func (s *Spool) tellRefused(ctx context.Context, archive *client.Client) error {
 	s.mu.Lock()
 	told, setbacks := s.state.Refused, s.state.Setbacks
-	if !s.takesRefused || time.Now().Before(s.tellRefusedAt) || !s.tellRefusedAt.IsZero() && told.By == "" {
+	if s.features == 0 || time.Now().Before(s.tellRefusedAt) || !s.tellRefusedAt.IsZero() && told.By == "" {
 		s.mu.Unlock()
 		return nil
 	}

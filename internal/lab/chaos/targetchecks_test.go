@@ -199,7 +199,7 @@ func (f *federation) readSubstitutes(ctx context.Context, listing *client.Listin
 			}
 			for _, metric := range f.metrics() {
 				s := f.sourceOf(term.Name, metric)
-				if s == nil || metric != named.For && !(wire.IsTarget(name) && listings.Allows(term.Streams[name].Target.Profile...)(metric)) {
+				if s == nil || metric != named.For && (!wire.IsTarget(name) || !listings.Allows(term.Streams[name].Target.Profile...)(metric)) {
 					continue
 				}
 				asked, err := f.admin.Readings(ctx, client.Selection{Metric: metric, Match: client.MatchMachines(term.Name), From: dawn, To: now() + model.Hour})
