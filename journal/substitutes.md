@@ -39,7 +39,12 @@ Series take the place of a stream only if the spool knows that the stream was dr
 
 Seven open lists pass, and so do the seeds 7310104, 7310136, 7310148, 7310190, 7310374, 931722, 940326, 940620 and 940680. All had this one cause. The world now demands that each such reading is in a question's answer.
 
+Two more seeds had needless holes, and nothing set aside. In 7310098 a write token changed the site and a label without a link, and got a stand-in. It passes since such a token may backdate.
+In 7310395 a label changes before a planned term. That is the open list `labels-before-a-planned-term-get-a-stand-in`: the readings count under a stand-in, beside a hole.
+
+On three real nodes, an agent with a write token changed its selectors three times without a link, and an administrator then began a term. All kept and added metrics ended complete and exact, and so did a rate across the changes.
+
 ## What stays a hole
 
-Marks are not copied, so a relay's level is unknown from the last reading of a stretch to the next term. Readings in a stand-in's time, of a disputed name, or of a scrape over the default quota are only set aside.
+Marks are not copied, so a relay's level is unknown from the last reading of a stretch to the next term. Readings in a stand-in's time, of a disputed name, or of a scrape over the default quota are only set aside. So is all while some node lacks the fifth set of features.
 A sample that was selected as a series, in a scrape that a restart cuts in two, does not reach the stream that takes its metric over.
