@@ -195,13 +195,37 @@ func (s *Catalog) countPiece(sub substitute, whole part, span model.Span, byMetr
 					cut[1][0].Target = p.Target.yielding(sub.For, &piece.Stream)
 					parts = append(parts, cut[1]...)
 				}
+				if rivalry == rivalYields && p.End <= span.To && p.End < p.HeldTo() {
+					parts = append(parts, p.heldAsTail())
+				}
 			default:
 				parts = append(parts, p)
 			}
 		}
 		byMetric[metric] = parts
 	}
-	byMetric[piece.Metric] = append(byMetric[piece.Metric], piece)
+	byMetric[piece.Metric] = withPiece(byMetric[piece.Metric], piece)
+}
+
+// withPiece adds a piece to the parts of its metric. It joins one that it only continues, since no reading is held over a cut.
+func withPiece(parts []part, piece part) []part {
+	at := slices.IndexFunc(parts, func(p part) bool {
+		return p.storedAs == piece.storedAs && p.End == piece.Start && p.Target.equals(piece.Target)
+	})
+	if at < 0 {
+		return append(parts, piece)
+	}
+	before := &parts[at]
+	before.End, before.Resumes, before.Ended, before.Vouched = piece.End, piece.Resumes, piece.Ended, piece.Vouched
+	return parts
+}
+
+// heldAsTail returns a tail for the time after a part's end into which its holes reach. That stays unknown when they yield.
+func (p *part) heldAsTail() part {
+	tail := *p
+	tail.Start, tail.End, tail.Resumes, tail.Age, tail.Ended = p.End, p.HeldTo(), p.HeldTo(), p.End-p.Origin(), true
+	tail.makeTail()
+	return tail
 }
 
 // covers tells whether the stream is a target that allows all the metrics of another.

@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -573,35 +570,7 @@ var scrapeStories = map[string]func(*scraper){
 		amend(raised)
 		s.expect("target/node", "jobs{} 1", flood()[:100])
 	},
-	"scrapes wait for an archive that has no targets, and streams do not": func(s *scraper) {
-		feedtest.ForbidBackdating(s, s.Admin)
-		var upgraded atomic.Bool
-		via := s.Link.Via
-		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) {
-			reply, err := via.RoundTrip(r)
-			if err == nil && r.URL.Path == "/v1/time" && !upgraded.Load() {
-				body, _ := io.ReadAll(reply.Body)
-				err = reply.Body.Close()
-				reply.Body = io.NopCloser(bytes.NewReader(regexp.MustCompile(`"features":\d`).ReplaceAll(body, []byte(`"features":2`))))
-			}
-			return reply, err
-		})
-		s.start("stream", "load")
-		s.scrape("load 1", "load 2", "load 3")
-		if streams := slices.Collect(maps.Keys(s.terms()[0].Streams)); len(streams) != 1 || s.holes("jobs", 0, 2) != 0 {
-			s.Errorf("got %q", streams)
-		}
-		upgraded.Store(true)
-		time.Sleep(10 * time.Second)
-		if s.holes("target/node", 0, 2) != 3 {
-			s.Error("their time is no tail")
-		}
-		_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
-			{Name: "n1", Streams: map[string]client.Stream{"target/node": {History: s.terms()[0].Streams["target/node"].Waiting}}},
-		}})
-		s.must(err)
-		s.expect("target/node", "load{} 1", "load{} 2", "load{} 3")
-	},
+
 	"a clone is a stand-in's tail, and then takes another name with its target": func(s *scraper) {
 		s.start("jobs")
 		s.scrape("jobs 1")

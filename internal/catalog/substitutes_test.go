@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// substituted returns a machine with the stream a, which ends after 40 seconds, a target with b and c, and four substitutes.
+func substituted(t *testing.T) (v *voiding, substitutes []string) {
+	cluster := placement.Found("id", []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, "")
+	cluster.Features = placement.DatedFeatures
+	v = &voiding{Catalog: Empty().In(cluster), t: t}
+	source := func(aside bool, metrics ...string) wire.Stream {
+		s := wire.Stream{Period: 1000, Hold: 3000}
+		for _, metric := range metrics {
+			if s.Target == nil {
+				s.Target = &wire.Target{Aside: aside}
+			}
+			s.Target.Profile = append(s.Target.Profile, wire.Rule{Metric: metric})
+		}
+		return s
+	}
+	ended := source(false)
+	ended.End = new(int64(voidingStart + 40_000))
+	streams := map[string]wire.Stream{"a": ended, "target/x": source(false, "b", "c")}
+	for i, s := range []struct {
+		wire.Substitute
+		metrics []string
+	}{
+		{wire.Substitute{For: "b"}, nil},
+		{wire.Substitute{For: "target/x"}, []string{"b"}},
+		{wire.Substitute{For: "target/x"}, []string{"a", "b", "c"}},
+		{wire.Substitute{For: "target/x", Streams: []string{"a"}}, []string{"a", "c"}},
+	} {
+		substitutes = append(substitutes, s.Name(uint64(i)<<32))
+		streams[substitutes[i]] = source(true, s.metrics...)
+	}
+	v.take(wire.Declaration{Machines: []wire.Machine{{Name: "m", Site: "ayr", Start: new(int64(voidingStart)), Streams: streams}}})
+	return v, substitutes
+}
+
+func (v *voiding) takeIn(name string, fromSecond, toSecond int64) {
+	v.take(wire.Correcting([]wire.Correction{
+		{Kind: wire.TakenIn, Machine: "m", Metric: name, From: voidingStart + 1000*fromSecond, To: voidingStart + 1000*toSecond},
+	}))
+}
+
+// giversOf returns the sources that questions have for a metric.
+func giversOf(s *Catalog, metric string) (sources []Source) {
+	for _, selected := range slices.Concat(s.Select(metric, nil), s.SelectTargets(metric, nil)) {
+		sources = append(sources, selected.Sources...)
+	}
+	return sources
+}
+
+func TestWhateverIsTakenInAMetricHasOneSourceAtATime(t *testing.T) {
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		v, substitutes := substituted(t)
+		for range 5 {
+			from := 5 * rng.Int64N(12)
+			v.takeIn(substitutes[rng.IntN(len(substitutes))], from, from+5+5*rng.Int64N(4))
+		}
+		for _, metric := range []string{"a", "b", "c"} {
+			for at := int64(voidingStart); at < voidingStart+80_000; at += 1000 {
+				count := func(s *Catalog) int {
+					return len(slices.DeleteFunc(giversOf(s, metric), func(source Source) bool { return !source.counts().Contains(at) }))
+				}
+				if n := count(v.Counted()); n > 1 || n < count(v.Catalog) {
+					t.Fatalf("seed %d: %s has %d sources after %d ms, under %v", seed, metric, n, at-voidingStart, v.Corrections("m"))
+				}
+			}
+		}
+	}
+}
+
+func TestOneSubstituteDoesNotCutAnother(t *testing.T) {
+	v, substitutes := substituted(t)
+	v.takeIn(substitutes[0], 10, 30)
+	v.takeIn(substitutes[3], 15, 20)
+	if parts := slices.DeleteFunc(giversOf(v.Counted(), "b"), func(s Source) bool { return s.Target != nil }); len(parts) != 1 {
+		t.Errorf("the stream's substitute has %d parts", len(parts))
+	}
+}
+
+func TestATakeInIsNamedForTheOtherMetricsOfASourceThatItCuts(t *testing.T) {
+	v, substitutes := substituted(t)
+	v.takeIn(substitutes[1], 10, 20)
+	names, err := ParseMatchers(`{metric="c"}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if named := v.Touching(names, nil, model.Span{From: voidingStart, To: voidingStart + 30_000}); len(named) != 1 {
+		t.Errorf("the answer names %v", named)
+	}
+}
