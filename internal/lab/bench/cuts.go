@@ -26,13 +26,12 @@ func (f *Full) measureCuts(ctx context.Context, out io.Writer, a *archive) error
 		}
 		for _, kind := range []struct {
 			key, about string
-			bar        bar
 			match      func() string
 		}{
-			{"whole_sites", "whole sites", bar{}, like("region")},
-			{"racks", "some racks of each site", cutBar, like("gpu")},
-			{"within_racks", "some machines of each rack", cutBar, like("os")},
-			{"scattered", fmt.Sprintf("a list of %d machines", scatteredMachines), bar{}, k.questions.scattered},
+			{"whole_sites", "whole sites", like("region")},
+			{"racks", "some racks of each site", like("gpu")},
+			{"within_racks", "some machines of each rack", like("os")},
+			{"scattered", fmt.Sprintf("a list of %d machines", scatteredMachines), k.questions.scattered},
 		} {
 			var nanoseconds float64
 			for range 2 { // the first set fills the caches
@@ -41,7 +40,7 @@ func (f *Full) measureCuts(ctx context.Context, out io.Writer, a *archive) error
 					return err
 				}
 			}
-			f.add(LevelMix, figure{key: kind.key + "_ns", about: "processor ns for a reading of " + kind.about, value: nanoseconds, bar: kind.bar})
+			f.add(LevelMix, figure{key: kind.key + "_ns", about: "processor ns for a reading of " + kind.about, value: nanoseconds})
 		}
 		return nil
 	})

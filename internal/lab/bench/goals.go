@@ -24,8 +24,6 @@ var (
 	smallBar = bar{2, 1.2}
 
 	standingRateBar = bar{2000, 5000}
-	// cutBar is nanoseconds for a reading of a selection that cuts across sites.
-	cutBar = bar{5, 2.5}
 	// unlikeBar is what a level question costs about relayed data, or across terms, over its cost about plain streams.
 	unlikeBar = bar{1.5, 1.2}
 

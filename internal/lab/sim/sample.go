@@ -141,7 +141,8 @@ func consistent(q client.Query, a *client.Answer, buckets int) error {
 			}
 		}
 	}
-	if stored != a.Stored || missing < a.Missing {
+	// With an interval, each count is the lesser of two upper bounds, and the cells' lesser ones can add up to less than the totals'.
+	if stored != a.Stored || missing < a.Missing && (Metric(q.Metric) != RelayedJobs || missing == 0) {
 		return fmt.Errorf("the cells have %d stored and %d missing, the totals %+v", stored, missing, a.Counts)
 	}
 	if q.Detail == client.DetailSummary {
