@@ -21,7 +21,7 @@ func (c *cluster) copyOf(name string, blocks bool) string {
 	time.Sleep(10 * time.Millisecond)
 	from, progress := filepath.Join(c.path(name), "progress"), filepath.Join(to, "progress")
 	err := os.CopyFS(to, os.DirFS(c.path(name)))
-	for err == nil && vfs.Born(progress) == vfs.Born(from) { // the file system's clock is coarse, and not virtual
+	for err == nil && vfs.Born(from) != 0 && vfs.Born(progress) == vfs.Born(from) { // the file system's clock is coarse, and not virtual
 		text, _ := os.ReadFile(from)
 		err = vfs.WriteFile(vfs.OS, progress, text)
 	}
