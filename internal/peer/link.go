@@ -138,7 +138,7 @@ func (l *link) watch() {
 				l.wasSound.Store(false)
 			}
 			l.setDown(nil)
-			err = l.beat(socket)
+			err = l.beat(socket, &theirs)
 			l.suspectAt.Store(0)
 			silent := os.IsTimeout(err)
 			if l.closeConns(theirs.Life, silent, err); !silent && sleep.For(l.ctx, leastRedial) == nil {
@@ -167,13 +167,13 @@ func (l *link) watch() {
 }
 
 // beat sends one byte at a time for the peer to echo, until that fails.
-func (l *link) beat(socket net.Conn) error {
+func (l *link) beat(socket net.Conn, theirs *hello) error {
 	defer socket.Close()
 	defer context.AfterFunc(l.ctx, func() { socket.Close() })()
 	var beat, reply [1]byte
 	var usual time.Duration
 	countLoss := l.losses.counter(socket)
-	for {
+	for l.t.isScreened(theirs) {
 		sent := time.Now()
 		l.suspectAt.Store(min(l.suspectAt.Load(), l.t.uptime()+int64(usual+suspectAfter)))
 		if err := socket.SetDeadline(sent.Add(giveUpAfter)); err != nil {
@@ -195,6 +195,7 @@ func (l *link) beat(socket net.Conn) error {
 			return err
 		}
 	}
+	return errScreenAgain
 }
 
 // rest returns when the next heartbeat is due, given the uptime at which the last was sent. A reply to a call

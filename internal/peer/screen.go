@@ -36,7 +36,7 @@ func (t *Transport) SetScreen(s Screen) {
 	close(t.screenSet)
 }
 
-// ScreenAgain follows a change in what the Screen admits. The connections for frames deliver nothing more, and the peers'
+// ScreenAgain follows a change in what the Screen admits. The connections for frames deliver nothing more, and the
 // heartbeats end, so that both ends greet each other again.
 func (t *Transport) ScreenAgain() { t.screenings.Add(1) }
 
