@@ -123,9 +123,6 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 	if user, named := ctx.Value(userKey{}).(string); named {
 		r.Header.Set(wire.UserHeader, url.PathEscape(user))
 	}
-	if site, tells := ctx.Value(clockSiteKey{}).(string); tells {
-		r.Header.Set(wire.ClockHeader, wire.FormatClock(time.Now().UnixMilli(), site))
-	}
 	if ctx.Value(asStoredKey{}) != nil {
 		r.Header.Set(wire.AsStoredHeader, "1")
 	}
@@ -142,7 +139,7 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 		r.Header.Set("Accept", wire.AcceptLatest+wire.WholeListings+wire.SinceListings+wire.ToldListings)
 		r.Header.Set("Accept-Encoding", "identity")
 	}
-	resp, err := c.roundTrip(r)
+	resp, err := c.roundTripWithClocks(r)
 	if wrapped := (*url.Error)(nil); errors.As(err, &wrapped) {
 		remedy := "check the address, and that the node is running"
 		if certificate := (*tls.CertificateVerificationError)(nil); errors.As(err, &certificate) {

@@ -24,6 +24,9 @@ The nodes say whether their time has a witness, and only then does a producer ac
 
 The first comparison came up to a second after the start, and an agent that was 12 s ahead then kept 8 of its first 20 readings. The spool now asks at once, and the agent waits for that for a quarter of a period, at most 2 s.
 
+A tester then paused a virtual machine for 40 s. The agent took its clock to have been wrong all along, and retracted 1,500 true readings. It now retracts only from the last moment at which
+a witness showed the clock to be right. Each acknowledged write carries the archive's time, so that moment is the last write before the pause, and the pause is found with the first after it.
+
 A fast clock that has stamped readings before its first link costs what setting it right always did: the time up to its last slot is retracted, for at most ten minutes.
 
-All of this ran in virtual time, with made-up kernels. No real clock was set, and no real time service was tried.
+A real agent ran in QEMU with a clock 21 s behind, beside two right sites. All its 34 readings had the right time, with no gap, also after its clock was set 100 s on. No real time service was tried.

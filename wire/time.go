@@ -42,7 +42,8 @@ const (
 	PlannedAhead = int64(90 * Day)
 )
 
-// ClockHeader tells /v1/time what a producer's clock shows, and the producer's site.
+// ClockHeader tells what a producer's clock shows, and the producer's site. The acknowledgement of a write that has it
+// has it too, with only the archive's time.
 const ClockHeader = "Lacuna-Clock"
 
 // FormatClock returns the value of a [ClockHeader].

@@ -27,6 +27,7 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	s.giveReceipt(w)
+	s.giveTime(w, r)
 	if r.Header.Get(wire.BacklogHeader) != "" {
 		if millis := s.Ingest.Appoint().Milliseconds(); millis > 0 {
 			w.Header().Set(wire.BacklogAfterHeader, strconv.FormatInt(millis, 10))

@@ -77,7 +77,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 		request.At, request.Settling = expr.Instant(now), expr.Present
 	}
 	return s.answer(w, r, goal{wait: x.Wait, anyChange: true}, func(ctx context.Context) (found finding, _ error) {
-		result, err := s.engine().Evaluate(ctx, request)
+		result, err := s.engine().EvaluateEnded(ctx, request)
 		if err != nil {
 			return found, err
 		}

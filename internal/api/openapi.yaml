@@ -1295,7 +1295,7 @@ components:
         expr: {type: string}
         times: {type: array, items: {type: integer, format: int64}, description: The instants that were answered.}
         age: {type: string, description: "In an answer about the present, how long ago its instant was."}
-        exact: {type: boolean, description: "No missing reading can change any point, or which points there are."}
+        exact: {type: boolean, description: "No missing reading can change any point, or which points there are, and the cluster's time has reached the last."}
         good_enough: {type: boolean, description: "With `tolerance`: it is certain which points there are, and each is within it."}
         waited: {$ref: "#/components/schemas/Waited"}
         warnings: {type: array, items: {type: string}}

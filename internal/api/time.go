@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"strconv"
 
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -23,4 +24,12 @@ func (s *server) tellTime(w http.ResponseWriter, r *http.Request) error {
 	times.Horizons, times.Backdating = current.Horizons(), wire.Duration(current.BackdatingSpan())
 	times.Witnessed = s.Keeper.IsTimeWitnessed()
 	return writeJSON(w, http.StatusOK, times)
+}
+
+// giveTime lets a producer notice with its next write that its clock has stood still.
+func (s *server) giveTime(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get(wire.ClockHeader) != "" {
+		now, _ := s.Keeper.Present()
+		w.Header().Set(wire.ClockHeader, strconv.FormatInt(now, 10))
+	}
 }

@@ -4,7 +4,7 @@
 
 **Cause.** A default start is the steady time, but readings from right clocks made later ranges complete. [Two tries](slow-clocks-reopen-past.md) moved the start by guessing which clock was right, and the guess made the second fault.
 
-**Fix.** No range is complete until the steady time has reached its end. Starts are never moved, and the guesses are deleted.
+**Fix.** No range is complete, and no expression exact, until the steady time has reached its end. Starts are never moved, and the guesses are deleted.
 
 | option | why not |
 |---|---|
@@ -15,6 +15,8 @@
 
 **What it costs.** `complete` can be false while `missing` is 0. The present slot of a source is no longer complete before it ends.
 
-**What stays.** Cells and PromQL points after the steady time still have the bounds of the declared machines, which a later declaration widens. They are the cluster's future, as tomorrow is.
+**Found in the fix.** A tester showed that `/v1/eval` still said `exact`.
+
+**[What stays](../two-truths/clocks-without-a-witness.md#slow-nodes).** Cells and PromQL points after the steady time still have the bounds of the declared machines, which a later declaration widens. They are the cluster's future, as tomorrow is.
 
 **Test.** `TestNoRangeIsCompleteBeforeTheClustersTimeHasReachedItsEnd`.

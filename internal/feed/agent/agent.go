@@ -136,7 +136,7 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 		}
 		return tx.TakeScrape(source, scrapedAt, *scrapes[i-len(values)])
 	}
-	shifted, step := a.stretch.followCorrection(t, now, correction)
+	shifted, step := a.stretch.followCorrection(t, int64(a.Period), now, correction, a.Spool.RightBeforeStep())
 	var behind int64
 	var failed error
 	err := a.store(func(tx *spool.Tx) {

@@ -42,8 +42,8 @@ type stretch struct {
 }
 
 // followCorrection notes a tick, and returns the time that earlier ticks have stamped wrongly, and by how much. That is
-// known if the correction has just stepped, and the clock itself has not.
-func (s *stretch) followCorrection(t int64, now Moment, correction int64) (wrong model.Span, step int64) {
+// known if the correction has just stepped, and the clock itself has not. No tick up to rightUntil is wrong.
+func (s *stretch) followCorrection(t, period int64, now Moment, correction, rightUntil int64) (wrong model.Span, step int64) {
 	last, bootTime := *s, now.bootTime()-correction
 	s.bootTime, s.correction, step = bootTime, correction, correction-last.correction
 	if last.first == 0 || distance(bootTime, last.bootTime) > time.Second.Milliseconds() {
@@ -55,7 +55,7 @@ func (s *stretch) followCorrection(t int64, now Moment, correction int64) (wrong
 		return model.Span{}, 0
 	}
 	s.first = t
-	return model.Span{From: max(last.first, t-step-beyond*leastSteady), To: t - step}, step
+	return model.Span{From: max(last.first, model.Ceil(rightUntil, period), t-step-beyond*leastSteady), To: t - step}, step
 }
 
 // retractShifted retracts the readings of some time, which were really taken a step later.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,17 +32,21 @@ type clocks struct {
 	cluster *nodetest.Cluster
 	dir     string
 	began   int64
+	paused  atomic.Int64 // for how long the agent's clocks have stood still
 	agent.Linux
 }
 
 func (c *clocks) Now() agent.Moment {
-	now, up := time.Now().UnixMilli(), c.truth()-c.began
+	now, up := time.Now().UnixMilli(), c.truth()-c.began-c.paused.Load()/1e6
 	return agent.Moment{Wall: now, Boot: "1", Up: up, Awake: up}
 }
 
+// ahead returns how far the nodes' clocks lead the agent's.
+func (c *clocks) ahead() time.Duration { return c.lead + time.Duration(c.paused.Load()) }
+
 func (c *clocks) truth() int64 {
 	if c.nodesSynchronised && !c.agentSynchronised {
-		return time.Now().Add(c.lead).UnixMilli()
+		return time.Now().Add(c.ahead()).UnixMilli()
 	}
 	return time.Now().UnixMilli()
 }
@@ -50,7 +55,7 @@ func (c *clocks) play(t *testing.T, story func()) {
 	t.Parallel()
 	waittest.InVirtualTime(t, func(t *testing.T) {
 		c.cluster = nodetest.StartInMemory(t, 3, func(cfg *node.Config) {
-			cfg.Now = func() time.Time { return time.Now().Add(c.lead) }
+			cfg.Now = func() time.Time { return time.Now().Add(c.ahead()) }
 			cfg.KernelClock = func() kernelclock.State { return kernelclock.State{Synchronised: c.nodesSynchronised} }
 		})
 		c.t, c.dir, c.archive, c.link.Via, c.began = t, t.TempDir(), c.cluster.Client(), c.cluster.Transport, c.truth()
@@ -182,4 +187,12 @@ func TestWhatAWrongClockStampedBeforeTheFirstLinkDoesNotCount(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPauseOfAVirtualMachineCostsNoEarlierReading(t *testing.T) {
+	c := &clocks{nodesSynchronised: true}
+	c.play(t, func() {
+		c.run("r1", lasts(30), func() { c.paused.Store(int64(40 * time.Second)) }, lasts(30))
+		c.expectRight("", 55, 60)
+	})
 }

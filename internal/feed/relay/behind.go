@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -9,9 +10,9 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Samples from a slow clock look like those of a slow queue. But a sender that the relay can ask tells its time in each reply.
-// If that is behind by as much as ahead.go allows a sample to be ahead, and by the same witnesses, the samples that it stamps
-// are stored, and their time is retracted.
+// Samples from a slow clock look like those of a slow queue. But a sender that the relay can ask tells its time in each reply,
+// and a sender on the relay's machine has the relay's time. If that is behind by as much as ahead.go allows a sample to be
+// ahead, and by the same witnesses, the sender's samples are stored, and their time is retracted.
 
 const senderIsBehind = "a sender's clock is behind, so the time of its samples is retracted: set that clock right"
 
@@ -87,14 +88,22 @@ func (r *request) machinesOfLagging(states []*sender.State, stamped []model.Span
 	return machines
 }
 
+// sharesSlowClock tells whether a request comes from this machine, whose clock a witness shows to be behind.
+func (r *request) sharesSlowClock(archive int64) bool {
+	return r.tx.IsArchiveTimeRight() && archive-r.now > r.allowedSkew() && net.ParseIP(r.sender).IsLoopback()
+}
+
 // doubtSamplesBehind retracts the time of the samples that a sender has stamped while its clock was found to be behind.
 func (f *feed) doubtSamplesBehind() {
 	archive, known := f.tx.ArchiveTime()
-	if !known || len(f.Senders) == 0 {
+	if !known {
 		return
 	}
 	f.reviewLags(archive)
 	stamped, hold := f.listings.lags.machines[f.machine], cadence.Hold(f.interval)
+	if f.sharesSlowClock(archive) { // a sender behind a tunnel may be right, but its samples then lie ahead
+		stamped = model.Span{From: f.now - hold, To: f.now + time.Second.Milliseconds()}
+	}
 	for _, s := range f.samples {
 		wrong := model.Span{From: s.time, To: s.time + hold}
 		if s.isStale() || s.time < stamped.From || s.time >= stamped.To || f.source.HasRetracted(wrong) {

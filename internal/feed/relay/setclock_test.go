@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -29,11 +30,13 @@ func (s *site) checkCounts(at int64) error {
 	return err
 }
 
-// sendAhead sends a sample that lies ahead of the relay's clock, and returns its time.
+// sendAhead sends, from the relay's machine, a sample that lies ahead of the relay's clock, and returns its time.
 func (s *site) sendAhead(by time.Duration) int64 {
 	scrape, at := s.series(0, ""), time.Now().Add(by).UnixMilli()
 	scrape.Samples = []prompb.Sample{{Timestamp: at, Value: 8}}
-	s.send(scrape)
+	request := post(scrape)
+	request.RemoteAddr = "127.0.0.1:1"
+	expectReply(s.t, s.handler, request, http.StatusNoContent, "")
 	return at
 }
 
@@ -71,18 +74,30 @@ func TestOpenAClockThatIsSetAtARebootRetractsSamples(t *testing.T) {
 	knowntest.Open(t, errRetracted.Error(), stopWithASampleAhead(t, kernelclock.State{Boot: "2", BootedAt: 40_000}))
 }
 
-func TestAWitnessOverrulesARelayThatSharesItsSendersFastClock(t *testing.T) {
+func TestAWitnessOverrulesTheClockThatARelaySharesWithItsSender(t *testing.T) {
 	t.Parallel()
-	waittest.InVirtualTime(t, func(t *testing.T) {
-		s := &site{t: t, dir: t.TempDir(), cluster: nodetest.StartInMemory(t, 3, func(cfg *node.Config) {
-			cfg.Now = func() time.Time { return time.Now().Add(-4 * time.Minute) }
-			cfg.KernelClock = func() kernelclock.State { return kernelclock.State{Synchronised: true} }
-		})}
-		s.spool, s.link.Via = spool.Config{Site: "ayr"}, s.cluster.Transport
-		s.start()
-		waittest.Eventually(t, "the archive's time", s.HasComparedClocks)
-		if err := s.checkCounts(s.sendAhead(0)); !errors.Is(err, errRetracted) {
-			t.Errorf("got %v", err)
-		}
-	})
+	for name, c := range map[string]struct {
+		nodes, sender time.Duration
+		want          error
+	}{
+		"it is fast": {nodes: -4 * time.Minute, want: errRetracted},
+		"it is slow": {nodes: 4 * time.Minute, want: errRetracted},
+		"it is slow, and a right sender tunnels in": {nodes: 4 * time.Minute, sender: 4 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			waittest.InVirtualTime(t, func(t *testing.T) {
+				s := &site{t: t, dir: t.TempDir(), cluster: nodetest.StartInMemory(t, 3, func(cfg *node.Config) {
+					cfg.Now = func() time.Time { return time.Now().Add(c.nodes) }
+					cfg.KernelClock = func() kernelclock.State { return kernelclock.State{Synchronised: true} }
+				})}
+				s.spool, s.link.Via = spool.Config{Site: "ayr"}, s.cluster.Transport
+				s.start()
+				waittest.Eventually(t, "the archive's time", s.HasComparedClocks)
+				if err := s.checkCounts(s.sendAhead(c.sender)); !errors.Is(err, c.want) {
+					t.Errorf("got %v", err)
+				}
+			})
+		})
+	}
 }

@@ -38,7 +38,7 @@ func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, err
 	}
 	var times wire.Times
 	asked := time.Now()
-	if err := archive.Call(client.TellingClock(ctx, s.cfg.Site), http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
+	if err := archive.Call(s.exchangingClocks(ctx), http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
 		s.noteForbiddenSite(ctx, err)
 		return 0, err
 	}

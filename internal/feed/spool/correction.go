@@ -51,6 +51,11 @@ type comparison struct {
 	// due is when to compare again, and bootedAt how the clock was set at the last try.
 	due      time.Time
 	bootedAt int64
+	// lead is how far the archive's time was ahead of this machine's own clock at the last comparison, give or take within.
+	lead, within int64
+	// rightUntil is the last time at which a witness showed the corrected clock to be right, and steppedAfter what that
+	// was at the correction's last step.
+	rightUntil, steppedAfter int64
 }
 
 func isSameSetting(bootedAt, other int64) bool {
@@ -93,6 +98,7 @@ func (s *Spool) correctClock(times wire.Times, asked, answered time.Time) {
 	within := answered.Sub(asked).Milliseconds() / 2
 	wanted := times.Now + within - answered.UnixMilli()
 	isOff := max(wanted, -wanted)-within > mostOffset.Milliseconds()
+	s.compared.lead, s.compared.within = wanted, within
 	s.compared.witnessed = times.Witnessed && !kernel.Synchronised
 	s.compared.bootedAt, s.compared.due = kernel.BootedAt, time.Now().Add(compareEvery)
 	if isOff {
@@ -106,12 +112,14 @@ func (s *Spool) correctClock(times wire.Times, asked, answered time.Time) {
 	case !isOff:
 		wanted = 0
 	}
+	rightUntil := s.compared.rightUntil
+	s.compared.rightUntil = asked.UnixMilli() + wanted
 	if wanted == 0 && s.compared.correction.Load() == nil {
 		return
 	}
 	next := &correction{present, wanted, time.Now(), kernel.BootedAt}
 	if step := wanted - present; max(step, -step) > mostSlewed.Milliseconds()+within {
-		next.from = wanted
+		next.from, s.compared.steppedAfter = wanted, rightUntil
 		s.redateFlags(step)
 	}
 	s.compared.correction.Store(next)
@@ -144,6 +152,31 @@ func (s *Spool) compareClocks(ctx context.Context, archive *client.Client) {
 	if isDue {
 		_, _ = s.askTime(ctx, archive) // the senders report a link that is down
 	}
+}
+
+func (s *Spool) exchangingClocks(ctx context.Context) context.Context {
+	return client.ExchangingClocks(ctx, client.ClockExchange{Site: s.cfg.Site, Hear: s.hearTime})
+}
+
+// hearTime takes the archive's time from a write. The clocks are compared at once if their difference has changed, as it does
+// when a virtual machine is paused.
+func (s *Spool) hearTime(theirs int64, asked, answered time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &s.compared
+	switch slack := c.within + mostOffset.Milliseconds(); {
+	case theirs < asked.UnixMilli()+c.lead-slack || theirs > answered.UnixMilli()+c.lead+slack:
+		c.due = time.Time{}
+	case c.witnessed && c.rightUntil != 0 && !c.due.IsZero():
+		c.rightUntil = max(c.rightUntil, asked.UnixMilli()+s.Correction())
+	}
+}
+
+// RightBeforeStep returns the last time before the correction's latest step at which the clock was known to be right, or 0.
+func (s *Spool) RightBeforeStep() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.compared.steppedAfter
 }
 
 // HasComparedClocks tells whether the archive has told its time since the spool was opened.

@@ -26,7 +26,7 @@ const (
 // Forward sends the spool's readings to an archive until ctx ends. It waits out any trouble with
 // the archive or the disk.
 func (s *Spool) Forward(ctx context.Context, archive *client.Client) error {
-	ctx = client.AsStored(ctx)
+	ctx = s.exchangingClocks(client.AsStored(ctx))
 	s.useReceipts(archive)
 	s.forwardOnce.Do(func() { s.client = archive; close(s.forwarding) })
 	group, running := errgroup.WithContext(ctx)
