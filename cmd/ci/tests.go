@@ -64,7 +64,7 @@ func report(out io.Writer, e event, printed string, allowsOnRequest bool) error 
 	case e.Action == "fail":
 		fmt.Fprint(out, printed)
 		return fmt.Errorf("failed: %s %s", e.Package, e.Test)
-	case e.Action == "skip" && e.Test != "" && !(allowsOnRequest && strings.Contains(printed, onRequest)):
+	case e.Action == "skip" && e.Test != "" && (!allowsOnRequest || !strings.Contains(printed, onRequest)):
 		fmt.Fprint(out, printed)
 		return fmt.Errorf("skipped: %s %s", e.Package, e.Test)
 	case e.Action == "pass" && (e.Test == "" || e.Elapsed >= slowSeconds):

@@ -31,6 +31,7 @@ func cached(t *testing.T, path string) bool {
 }
 
 func TestEvictingANodeLeavesTheOthersCached(t *testing.T) {
+	t.Setenv("TMPDIR", "/var/tmp") // other tests' files are in memory
 	dir := t.TempDir()
 	if volume, err := disk.Usage(dir); err != nil || volume.Fstype == "tmpfs" {
 		t.Skip("the temporary folder is not on a disk")
