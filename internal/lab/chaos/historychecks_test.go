@@ -14,6 +14,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // drawQuestionsOf begins with those that stored figures serve: whole slices by the hour, by the day, and at an offset.
@@ -143,7 +144,8 @@ func (f *federation) askHistory(ctx context.Context, h *history, node *client.Cl
 			groups[name] = append(groups[name], l)
 		}
 	}
-	a.Inventory = 0
+	// A history that is lost and declared again is another late description.
+	a.Inventory, a.Corrections = 0, slices.DeleteFunc(a.Corrections, func(c client.Correction) bool { return c.Kind == wire.Late })
 	if first, asked := h.answers[question]; asked {
 		for i := range min(len(first.Corrections), len(a.Corrections)) {
 			if c := &first.Corrections[i]; c.ID == "" {
