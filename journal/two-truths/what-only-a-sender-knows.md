@@ -22,4 +22,4 @@ These hold for a relay without `--sender`. Its input is the requests of remote w
 The scripts `unheard-target-is-not-in-sum`, `lost-first-samples-pass-for-filter` and `undeclared-sum-passes-for-series` show it, with `TestOpenFirstScrapesWithOnlyAnUpDeclareNoStream`, `TestOpenATargetThatIsAwayPassesForRelabelled` and `TestOpenATargetsOwnReplicaLabelIsLeftOff`.
 
 **A second reader** agrees with the table, and with what stays for vmagent, for a Prometheus that runs as an agent, and for vmalert. The first two cases that stay are no two truths for a Prometheus server.
-It stores what it scrapes, so its `/api/v1/series` tells which targets and series it had in any time, and the relay has its address. The relay does not ask, so that part is open.
+It stores what it scrapes, so its `/api/v1/series` tells which targets and series it had in any time, and the relay has its address. The relay does not ask, so that part is open. `TestOpenARelayDoesNotAskItsSenderForSeries` shows it.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/feed/sender"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
@@ -266,4 +268,17 @@ func TestWhatASenderShows(t *testing.T) {
 			storiesOfLists[name](newSelector(t, cluster, fmt.Sprint("m", i), "jobs", "up"))
 		})
 	}
+}
+
+// The second machine has the metric, which the filter keeps, and all its samples are lost.
+func TestOpenARelayDoesNotAskItsSenderForSeries(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1")
+	s.restart("jobs")
+	s.withSender(func(l *listingSender) { l.filters = "{source_labels: [__name__], regex: 'go_.*', action: drop}" }).besideBareTarget("gpu", 2)
+	var found error
+	if s.siteIsComplete("load", 1) {
+		found = errors.New("the total is complete without that machine")
+	}
+	knowntest.Open(t, "is complete without", found)
 }

@@ -62,7 +62,7 @@ type Config struct {
 	ReplicaLabels []string
 	// DistinctLabels name the labels by which targets of one job and instance measure different things, whoever sends them.
 	DistinctLabels []string
-	// Senders are those whose addresses are known.
+	// Senders has a reader for each sender whose address is known.
 	Senders []*sender.Reader
 	// OneSite says that all targets belong to the spool's Site, whatever values their label site has.
 	Site    string
