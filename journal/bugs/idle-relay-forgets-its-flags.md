@@ -5,7 +5,7 @@
 **Showed as** a backlog that counted under the former label, after `flag-label` and `stop` at one instant.
 
 **That was the world's fault.** It kills such a relay before it has opened its spool, and still takes the label for true. With `wait 1ms` between the two, the list passes.
-A `synctest.Wait` before the kill mends that list too. It was not kept, since the other seeds were not run with it. With it and the first try below, seed 940063 failed with a needless hole.
+The world now lets a relay open its spool before it is killed, and a second reader agrees. Seed 940063 then ends with a needless hole: an administrator has begun a term before the relay could, so its label gets a stand-in.
 
 **The true bug** takes two changes with no sample in between. The spool keeps only the date of its present flags, so the backlog from between counts under the label from before both.
 

@@ -6,6 +6,4 @@
 
 **Cause.** From the code: `dateFlags` notes the time at the start, but only the next commit stores it.
 
-**Fix.** None has been tried, since it was found late. A commit at the start should do, but must not keep a spool on a full disk from opening.
-
-**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail.
+**Fix.** That cause was a wrong guess. See [the true one](idle-relay-forgets-its-flags.md).

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"testing/synctest"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/cli"
@@ -106,7 +107,11 @@ func (f *federation) start(p *feeder) {
 			f.failf("agents and relays keep running: %s has exited with status %d", p.name, code)
 		}
 	}()
+	started := now()
 	p.kill = func() {
+		if now() == started && !p.isAgent() { // its flags describe the backlog only once it has opened its spool
+			synctest.Wait()
+		}
 		log.crashed.Store(true)
 		process.Kill()
 		cancel()
