@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"sync"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -26,31 +27,45 @@ func TestAStepThatComesTwiceChangesNothingMore(t *testing.T) {
 	cluster := nodetest.Start(t, 3)
 	fresh := story{t, cluster.Client()}
 	file := fresh.outliveChanges()
-	afterFirst := make(chan []client.Machine, 1)
+	// A client sends a slow request again, so copies can overlap, and outlast the restore.
+	var turn sync.Mutex
+	steps, isOver := 0, false
+	repeat := func(d client.Declaration) {
+		turn.Lock()
+		defer turn.Unlock()
+		if isOver {
+			return
+		}
+		if _, err := fresh.Declare(t.Context(), d); err != nil {
+			return
+		}
+		first := fresh.machines()
+		_, _ = fresh.Declare(t.Context(), d) // a second copy may be refused
+		if second := fresh.machines(); !reflect.DeepEqual(second, first) {
+			t.Errorf("a second copy gives\n%+v\nafter\n%+v", second, first)
+		}
+		steps++
+	}
 	twice := through(t, func(r *http.Request) string {
 		if r.Method == http.MethodPost && r.URL.Path == "/v1/machines" {
 			var d client.Declaration
-			body, _ := io.ReadAll(r.Body)
+			body, unsent := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(body))
-			if err := json.Unmarshal(body, &d); err != nil {
+			if err := json.Unmarshal(body, &d); err == nil {
+				repeat(d)
+			} else if unsent == nil {
 				t.Error(err)
-			}
-			if _, err := fresh.Declare(t.Context(), d); err == nil {
-				afterFirst <- fresh.machines()
 			}
 		}
 		return cluster.URL(0)
-	}, func(reply []byte) []byte {
-		select {
-		case first := <-afterFirst:
-			if second := fresh.machines(); !reflect.DeepEqual(second, first) {
-				t.Errorf("a second copy gives\n%+v\nafter\n%+v", second, first)
-			}
-		default:
-		}
-		return reply
-	})
+	}, func(reply []byte) []byte { return reply })
 	story{t, twice}.told(asOne, file)
+	turn.Lock()
+	isOver = true
+	turn.Unlock()
+	if steps == 0 {
+		t.Error("no step was repeated")
+	}
 	fresh.expectMissing("new", 2, 5*24)
 }
 
