@@ -19,6 +19,7 @@ Next we restored such streams under an alias. That kept their readings, but spli
 A target without scrapes for that time passed the list, and was on main for a while. But the archive refuses one within a hold of an ended stream, which the list's streams lack, and it had no place for readings.
 
 Now those streams get a term of their own, up to the archive's (`earlystreams.go`). Without that end, the archive took its own term for this one, and lost its labels. Only a look at the listing showed that.
-If the archive's readings leave no room for such a term, the restore names the time and exits 1. We have not made that happen.
+The archive's readings may leave no room for such a term. That takes readings after the backup in the old term, and a move of the archive's own before the plan. A day then passed for a pause, and its readings were refused.
+Now the streams go under `NAME@TIME`, as a copy's history. That never counts beside `NAME`, and has none of its identities, so a later restore puts no term there. Its first slots are a tail if the ended stream's last reading may be held into them.
 
-**Tests.** That list, and `TestAStreamThatResumedAheadOfAnOvertakenPlanIsRestored`.
+**Tests.** That list, `TestAnEarlyStreamForWhichNoTermFitsIsRestoredAsAHistory` and `TestAStreamThatResumedAheadOfAnOvertakenPlanIsRestored`.

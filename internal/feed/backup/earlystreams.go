@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -14,9 +15,10 @@ import (
 
 // A stream may resume ahead of its planned term, and the term before ends it there. If a restore leaves the planned term out,
 // no source has that stream's time, which would pass for a pause. So it gets a term of its own, until the archive's begins.
+// If the archive's readings leave no room for that, it goes under NAME@TIME, as a history that a copy has made.
 
-var errNoRoomForEarlyStreams = errors.New("a stream had resumed ahead of a planned term, and the archive's readings leave no room for it, " +
-	"so that time passes for a pause: restore into an empty archive")
+var errNoRoomForEarlyStreams = errors.New("a stream had resumed ahead of a planned term, and the archive takes it under no name, " +
+	"so it is left out: restore into an empty archive")
 
 // bridgeEarlyStreams declares a term for the streams that have resumed ahead of a planned one which is left out.
 func (r *restorer) bridgeEarlyStreams(ctx context.Context, planned client.Machine, home string) error {
@@ -36,7 +38,10 @@ func (r *restorer) bridgeEarlyStreams(ctx context.Context, planned client.Machin
 	if len(seams) == 0 {
 		return nil
 	}
-	if seams[0] < r.header.Began && r.header.Began < *cmp.Or(known.End, planned.Since) { // the archive may have facts from before
+	history := r.earlyHistory(planned, known, seams[0], home)
+	if r.target.machines[history.as] != nil { // an earlier run has found no room
+		seams = nil
+	} else if seams[0] < r.header.Began && r.header.Began < *cmp.Or(known.End, planned.Since) { // the archive may have facts from before
 		seams = append(seams, r.header.Began)
 	}
 	for _, since := range seams {
@@ -46,16 +51,39 @@ func (r *restorer) bridgeEarlyStreams(ctx context.Context, planned client.Machin
 			return err
 		}
 	}
-	r.refused.note(fmt.Errorf("%s, from %s: %w", home, spellTime(seams[0]), errNoRoomForEarlyStreams))
-	return nil
+	err := r.step(ctx, wire.Restore{Terms: wire.TermsByTime}, r.entries(history)...)
+	if err == nil {
+		r.direct(history)
+	} else if disagrees(err) {
+		r.lacksMachines = true
+		r.refused.note(fmt.Errorf("%s: %w (%w)", home, errNoRoomForEarlyStreams, err))
+		return nil
+	}
+	return cmp.Or(err, r.list(ctx, history.as))
 }
 
-// uncoveredSeams returns, the latest first, the seams of a plan's early streams that lie in a term which lacks the stream there.
+// earlyHistory returns a machine with only those early streams of a plan that a term lacks. It ends with that term, or else
+// now, since no producer will feed it.
+func (r *restorer) earlyHistory(planned client.Machine, term *client.Machine, since int64, home string) placed {
+	history := bridgeOf(new(client.Machine), planned, since)
+	maps.DeleteFunc(history.Streams, func(metric string, _ client.Stream) bool { return !isUncovered(&planned, term, metric) })
+	history.End, history.Feeder = cmp.Or(term.End, new(max(time.Now().UnixMilli(), r.header.Began))), ""
+	history.Labels = map[string]string{wire.HistoryOf: home}
+	maps.Copy(history.Labels, planned.Labels)
+	return placed{terms{history}, wire.Alias(home, since)}
+}
+
+// isUncovered tells whether a plan's stream has resumed early, in the time of a term that lacks it there.
+func isUncovered(planned, term *client.Machine, metric string) bool {
+	l, _ := lifeOf(planned, planned.Streams[metric])
+	has, lives := lifeOf(term, term.Streams[metric])
+	return planned.Streams[metric].Since != nil && l.begin < min(l.end, *planned.Since, *cmp.Or(term.End, planned.Since)) && (!lives || has.end <= l.begin)
+}
+
+// uncoveredSeams returns the seams of such streams, the latest first.
 func uncoveredSeams(planned, term *client.Machine) (seams []int64) {
 	for metric, s := range planned.Streams {
-		l, _ := lifeOf(planned, s)
-		has, lives := lifeOf(term, term.Streams[metric])
-		if s.Since != nil && l.begin < min(l.end, *planned.Since, *cmp.Or(term.End, planned.Since)) && (!lives || has.end <= l.begin) {
+		if l, _ := lifeOf(planned, s); isUncovered(planned, term, metric) {
 			seams = append(seams, l.begin)
 		}
 	}
@@ -67,14 +95,12 @@ func uncoveredSeams(planned, term *client.Machine) (seams []int64) {
 // bridgeOf returns a term from some time on. It goes on as the term before the plan does, with the plan's streams that have resumed by then.
 func bridgeOf(before *client.Machine, planned client.Machine, since int64) client.Machine {
 	bridge := planned
-	bridge.Since, bridge.Streams = &since, maps.Clone(before.Streams)
+	bridge.Since, bridge.Streams = &since, map[string]client.Stream{}
 	for metric, s := range before.Streams {
-		if s.End != nil && *s.End <= since {
-			delete(bridge.Streams, metric)
-			continue
+		if s.End == nil || *s.End > since {
+			s.Since, s.End = nil, nil
+			bridge.Streams[metric] = s
 		}
-		s.Since, s.End = nil, nil
-		bridge.Streams[metric] = s
 	}
 	for metric, s := range planned.Streams {
 		if s.Since == nil || *s.Since > since {
