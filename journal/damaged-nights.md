@@ -36,4 +36,17 @@ and one with a reading that is years late from at most 60 calls and 4,000 bytes 
 
 A day that is copied again often has the very bytes of the damaged one, which is then mended in place for the earlier nights. Our first version failed the night if that write failed. A server that never gives one name showed it.
 
-**Not done.** A damaged single file is still refused whole, since each frame's checksum covers all before it.
+## Single files
+
+We first thought that a file could not go on, since each frame's checksum covers all before it. But each head stores the sum so far, so the next frame can be checked from that (`filesalvage.go`).
+A frame of readings has whole sources, so no hole has to be made up: its sources stay tails.
+
+| damage | result |
+|---|---|
+| a frame of readings or scrapes, or its kind, length or sum | That frame is lost. The next is found by its magic, and must go on from the damaged head's stored or computed sum |
+| the header or the machines | Refused, since absent machines would leave no hole |
+| a frame of ends | The rest is lost. It has only the sources that ended during the backup, whose holes need those ends |
+| two frames in a row | The rest is lost. Later frames could be checked against each other, but a download that was resumed on a newer backup looks the same, and its pauses would be false under these terms |
+| a cut | Refused as before, since a whole copy nearly always exists. The error names the pipe, which restores what precedes the cut |
+
+A test changes each byte of a file in two ways. It showed one limit: two backups that are joined in a frame with the same bytes at the same offset pass for one with a damaged frame.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"os"
 	"slices"
 	"strings"
@@ -119,7 +118,7 @@ func (c *restoreCmd) checkKept(ctx context.Context, archive *client.Client, late
 		if file.night != nil {
 			err = options.CheckNightKept(ctx, cluster, file.shelf, *file.night)
 		} else {
-			err = options.CheckKept(cluster, io.NewSectionReader(file.in.(io.ReaderAt), 0, math.MaxInt64))
+			err = options.CheckKept(cluster, file.in.(*backup.Salvage).Again())
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w. Nothing was changed: %s", file.name, err, cmp.Or(mendOf(err), "leave it out"))
@@ -180,27 +179,43 @@ func (c *restoreCmd) restoreAll(ctx context.Context, archive *client.Client, fil
 
 // verify finds a damaged file before anything is changed, and learns its time. A pipe can be read only once.
 func (c *restoreCmd) verify(file *backupFile, console *Console) error {
-	var again io.Reader
+	var again *backup.Salvage
 	if opened, ok := file.in.(*os.File); ok && file.name != "-" {
 		info, err := opened.Stat()
 		if err != nil {
 			return err
 		} else if info.Mode().IsRegular() {
-			again = io.NewSectionReader(opened, 0, info.Size())
+			again = backup.NewSalvage(file.name, opened, info.Size())
 		}
 	}
+	var header backup.Header
+	var totals backup.Totals
+	var lost []*backup.Damage
+	var err error
 	switch {
-	case again != nil || c.Check:
+	case again != nil:
+		header, totals, lost, err = again.Check()
+	case c.Check:
+		header, totals, err = backup.Check(file.in)
 	case len(c.Files) > 1:
 		return usageError(fmt.Errorf("%s is a pipe, which cannot be sorted among other backups: restore it by itself", file.name))
 	default:
 		return nil
 	}
-	header, totals, err := backup.Check(file.in)
-	if err != nil {
+	if errors.Is(err, backup.ErrCutShort) {
+		return fmt.Errorf("%s: %w. If there is none, give it to lacuna restore - on standard input, which restores what comes before that byte", file.name, err)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", file.name, err)
 	}
 	file.in, file.began = again, header.Began
+	for _, damage := range lost {
+		fmt.Fprintf(console.Out, "LOST: %v.\n", damage)
+	}
+	if len(lost) > 0 && c.Check {
+		return fmt.Errorf("%s is damaged: use another copy. A restore of this one takes its sound parts, and leaves holes for the rest", file.name)
+	} else if len(lost) > 0 {
+		return nil
+	}
 	_, err = fmt.Fprintf(console.Out, "The backup of %s is whole: %s.\n", clock(header.Began), describeTotals(totals))
 	return err
 }
@@ -251,7 +266,7 @@ func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file b
 	if err != nil {
 		return restored, fmt.Errorf("%w\nWhat is restored so far is correct, and it is safe to run the restore again", err)
 	}
-	if len(restored.Lost) > 0 {
+	if len(restored.Lost) > 0 && file.night != nil {
 		fmt.Fprintf(console.Out, "LEFT OUT up to %s of night %s, whose objects are lost.\n", plural(restored.Held.Readings-restored.Saved-restored.SetAside, "reading"), file.name)
 	}
 	_, err = fmt.Fprintf(console.Out, "Restored %s of %s.\n", plural(restored.Saved, "reading"), plural(restored.Held.Sources, "source"))

@@ -51,7 +51,7 @@ func lostError(lost []string) error {
 		lost = append(lost[:namedObjects], fmt.Sprintf("and %d more, which are listed above", n-namedObjects))
 	}
 	return fmt.Errorf("all is restored but for %s, whose readings are holes now:\n  %s\n"+
-		"To fill those, put sound copies in their places and restore again, or restore another night too with --night. Otherwise go on as usual",
+		"To fill those, put sound copies in their places and restore again, or restore another backup too, as with --night. Otherwise go on as usual",
 		plural(n, "lost object"), strings.Join(lost, "\n  "))
 }
 

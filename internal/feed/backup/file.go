@@ -114,6 +114,11 @@ type fileReader struct {
 	totals *Totals
 	// running counts the streams that had not ended when the backup began, which cannot have expired before their read.
 	running int64
+	// machines counts those of the frames so far.
+	machines int64
+	// salvage is set if damaged frames are passed over, and lost then lists them.
+	salvage *Salvage
+	lost    []*Damage
 }
 
 // newFileReader reads as far as the header.
@@ -137,40 +142,58 @@ func newFileReader(in io.Reader) (*fileReader, error) {
 	if kind != headerFrame {
 		return nil, r.damaged()
 	}
+	r.salvage, _ = in.(*Salvage)
 	return r, unpackJSON(packed, &r.header)
 }
 
-// next returns a frame whose checksum holds, or io.EOF after the last one.
-func (r *fileReader) next() (kind byte, packed []byte, err error) {
-	var head [frameHead]byte
+// read returns the next frame's head and contents. If its checksum does not hold, the error is a [brokenFrame].
+func (r *fileReader) read() (head [frameHead]byte, packed []byte, err error) {
 	var body bytes.Buffer
 	if _, err = io.ReadFull(r.in, head[:]); err == nil {
-		size := binary.LittleEndian.Uint32(head[1:])
-		if size > maxFrame {
-			return 0, nil, r.damaged()
+		if sizeIn(head[:]) > maxFrame {
+			return head, nil, brokenFrame{r.damaged()}
 		}
-		_, err = io.CopyN(&body, r.in, int64(size))
+		_, err = io.CopyN(&body, r.in, sizeIn(head[:]))
 	}
 	if endedEarly(err) {
-		return 0, nil, fmt.Errorf("the backup is cut short or damaged after byte %d: use another copy", r.offset)
+		return head, nil, brokenFrame{fmt.Errorf("%w after byte %d: use another copy", ErrCutShort, r.offset)}
 	} else if err != nil {
+		return head, nil, err
+	}
+	if checksum(r.sum, head[:], body.Bytes()) != sumIn(head[:]) {
+		return head, body.Bytes(), brokenFrame{r.damaged()}
+	}
+	r.sum, r.offset = sumIn(head[:]), r.offset+int64(frameHead+body.Len())
+	return head, body.Bytes(), nil
+}
+
+func sizeIn(head []byte) int64 { return int64(binary.LittleEndian.Uint32(head[1:])) }
+
+func sumIn(head []byte) uint32 { return binary.LittleEndian.Uint32(head[5:]) }
+
+// next returns a frame whose checksum holds, or io.EOF after the last one.
+func (r *fileReader) next() (kind byte, packed []byte, err error) {
+	head, packed, err := r.read()
+	for r.salvage != nil && errors.As(err, new(brokenFrame)) {
+		if err := r.passOver(head[:], packed, err); err != nil {
+			return 0, nil, err
+		}
+		head, packed, err = r.read()
+	}
+	if err != nil {
 		return 0, nil, err
 	}
-	if r.sum = checksum(r.sum, head[:], body.Bytes()); r.sum != binary.LittleEndian.Uint32(head[5:]) {
-		return 0, nil, r.damaged()
-	}
-	r.offset += int64(frameHead + body.Len())
 	if head[0] == machinesFrame {
-		return head[0], body.Bytes(), r.countRunning(body.Bytes())
+		return head[0], packed, r.countRunning(packed)
 	}
 	if head[0] != endFrame {
-		return head[0], body.Bytes(), nil
+		return head[0], packed, nil
 	}
 	if _, err := r.in.ReadByte(); err == nil {
 		return 0, nil, r.damaged()
 	}
 	r.totals = new(Totals)
-	if err := unpackJSON(body.Bytes(), r.totals); err != nil {
+	if err := unpackJSON(packed, r.totals); err != nil {
 		return 0, nil, err
 	}
 	if r.totals.Sources < r.running {
@@ -183,6 +206,7 @@ func (r *fileReader) next() (kind byte, packed []byte, err error) {
 func (r *fileReader) countRunning(packed []byte) error {
 	var machines []client.Machine
 	err := unpackJSON(packed, &machines)
+	r.machines += int64(len(byMachine(machines)))
 	for _, m := range machines {
 		for _, s := range m.Streams {
 			if s.End == nil && m.End == nil {
@@ -222,12 +246,21 @@ func unpackJSON(packed []byte, v any) error {
 
 // Check reads a whole backup and verifies its checksums and counts.
 func Check(in io.Reader) (Header, Totals, error) {
+	r, err := readThrough(in)
+	if err != nil {
+		return Header{}, Totals{}, err
+	}
+	return r.header, *r.totals, nil
+}
+
+// readThrough returns a reader that has come to a backup's end.
+func readThrough(in io.Reader) (*fileReader, error) {
 	r, err := newFileReader(in)
 	for err == nil {
 		_, _, err = r.next()
 	}
 	if !errors.Is(err, io.EOF) {
-		return Header{}, Totals{}, err
+		return nil, err
 	}
-	return r.header, *r.totals, nil
+	return r, nil
 }

@@ -38,10 +38,7 @@ func (o Options) RestoreNight(ctx context.Context, c *client.Client, shelf Shelf
 		progress(night.Sources, night.Sources)
 	}
 	restored, err := r.outcome(ctx, &Totals{Sources: night.Sources, Readings: night.Readings}, err)
-	if len(r.lost) > 0 {
-		restored.Lost, restored.Expired = slices.SortedFunc(slices.Values(r.lost), byObject), 0
-	}
-	return restored, err
+	return restored.without(slices.SortedFunc(slices.Values(r.lost), byObject)), err
 }
 
 type nightRestorer struct {

@@ -41,8 +41,15 @@ type Restored struct {
 	// Wider has the streams, as in "jobs of n1", whose limits the backup has taken back, and that keep the archive's.
 	Wider  []string
 	Tokens RestoredTokens
-	// Lost has the objects of a night that could not be used. Their readings are holes, and Expired is not counted then.
+	// Lost has the objects of a night, or the parts of a [Salvage], that could not be used. Their readings are holes, and Expired is not counted then.
 	Lost []*Damage
+}
+
+func (r Restored) without(lost []*Damage) Restored {
+	if len(lost) > 0 {
+		r.Lost, r.Expired = lost, 0
+	}
+	return r
 }
 
 type sourceName struct {
@@ -159,7 +166,8 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 	})
 	r.done(0)
 	err = r.restoreFile(ctx, file)
-	return r.outcome(ctx, file.totals, err)
+	restored, err := r.outcome(ctx, file.totals, err)
+	return restored.without(file.lost), err
 }
 
 func (o Options) newRestorer(c *client.Client, header *Header, done func(sources int64)) *restorer {
