@@ -23,5 +23,6 @@ The next 500 machines passed. An old test then showed that two machines from bac
 
 **`NAME@SITE`** is also the name of a second machine that really shares a name at one site, so questions cannot settle it. A restore that would put it beside `NAME` asks first (`backup/sitenames.go`).
 
-**Limits.** A machine that was copied under a name of the user's choice is another machine. A split of an earlier version whose machine took no term is not known as one.
+**Limits.** A machine that was copied under a name of the user's choice is another machine. A split of an earlier version whose machine took no term is known only by its retractions (`catalog/oldsplits.go`).
+Those prove nothing, so it is a tail and not hidden. [Without any, it still counts twice](two-truths/records-that-earlier-versions-lack.md).
 Where the senior is only a hole, the junior's readings stay hidden until the senior is voided there.

@@ -17,10 +17,13 @@ func (s *Catalog) SwitchOn(features placement.Features, now int64) *Change {
 		if crosses(placement.ToldFeatures) {
 			e.decideOpenTerms()
 		}
+		if crosses(placement.DatedFeatures) {
+			e.splitStoredVoids()
+		}
 	})
 }
 
-// migrate returns the change that edits each machine whose hold may have been shortened.
+// migrate returns the change that edits each machine that has a later term or a shortened hold.
 func (s *Catalog) migrate(now int64, edit func(*entry)) *Change {
 	c := s.Next()
 	shortened := func(m *Machine) bool {

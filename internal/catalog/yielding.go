@@ -25,6 +25,9 @@ func (s *Catalog) seniorsOf(name string, index *correctedIndex) []string {
 	if owner := index.owners[name]; slices.Contains(index.splits[owner], name) {
 		return append(slices.DeleteFunc(slices.Clone(index.splits[owner]), func(other string) bool { return other <= name }), owner)
 	}
+	if owner := index.doubtedSplits[name]; owner != "" {
+		return []string{owner}
+	}
 	history := s.Machine(name)
 	owner := s.ownerOfHistory(history, index)
 	if owner == "" {
@@ -140,11 +143,12 @@ func (s *Catalog) touchesSeniority(c *Change, next *Catalog) bool {
 		if old := s.Machine(m.Name); old != nil && old.Identities != m.Identities {
 			return true
 		}
-		if strings.Contains(m.Name, "@") && (m.Label(wire.HistoryOf) != "" || next.Machine(m.Name) != nil && next.ownerOf(m) != "") {
+		if strings.Contains(m.Name, "@") && (m.Label(wire.HistoryOf) != "" || next.namesakeOf(m) != nil || next.Machine(m.Name) != nil && next.ownerOf(m) != "") {
 			return true
 		}
 		index := s.correctedIndex()
-		return index.owners[m.Name] != "" || index.histories[m.Name] != nil || index.histories[m.Name[:max(strings.LastIndex(m.Name, "@"), 0)]] != nil
+		return index.owners[m.Name] != "" || index.namesakes[m.Name] || index.histories[m.Name] != nil ||
+			index.histories[m.Name[:max(strings.LastIndex(m.Name, "@"), 0)]] != nil
 	}
 	return next.hasAliases && (slices.ContainsFunc(c.Machines, hasOtherName) || slices.ContainsFunc(c.Dropped, func(id uint32) bool { return hasOtherName(s.MachineByID(id)) }))
 }
@@ -205,6 +209,7 @@ func (s *Catalog) yieldToSenior(p *part, senior *share) []part {
 		taken.To = model.Ceil(taken.To, p.Period)
 	}
 	agrees := junior.agreesWith(senior) && senior.span.From < senior.End // or the senior's last reading may be held there
+	agrees = agrees && s.correctedIndex().doubtedSplits[p.term.Name] != senior.term.Name
 	parts := p.within(model.Subtract([]model.Span{p.life()}, []model.Span{taken}))
 	both := p.life().Intersect(taken)
 	shared, coversAll := sharedWith(&junior, senior)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -109,4 +110,33 @@ func TestAVoidByNameFollowsItsMachine(t *testing.T) {
 	check(t, err)
 	s.moveToTroon()
 	s.expect("", 1, once)
+}
+
+// restoreMoveUnderOldVoid restores a backup in which n1 moves at day 1, under a void without a match that was made at some time.
+func restoreMoveUnderOldVoid(t *testing.T, made int64) story {
+	old := newStory(t)
+	old.run("n1", 0, 1)
+	old.moveToTroon()
+	_, err := old.Void(t.Context(), client.Void{Match: client.MatchMachines("n1"), Reason: "a trial"})
+	check(t, err)
+	file := rewriteMachines(t, backUp(t, old.Client), func(m *client.Machine) {
+		m.Corrections = slices.DeleteFunc(m.Corrections, func(c client.Correction) bool { return c.Kind != wire.Voided })
+		for i := range m.Corrections {
+			m.Corrections[i].Match, m.Corrections[i].Made = "", made
+		}
+	})
+	s := newStory(t).restore(file, file)
+	s.expect("", 0, once)
+	return s
+}
+
+func TestABackupThatHasAMoveAfterAVoidWithoutAMatchLeavesThatUnknown(t *testing.T) {
+	t.Parallel()
+	restoreMoveUnderOldVoid(t, day(1)-1).expect("", 1, "8..72 of 24")
+}
+
+// A void by name that followed the move gives the same backup.
+func TestOpenAMoveThatWasBackdatedBeforeAnOldVoidStaysHidden(t *testing.T) {
+	t.Parallel()
+	knowntest.Open(t, "is "+once, restoreMoveUnderOldVoid(t, day(1)+1).differs(1, "8..72 of 24"))
 }

@@ -150,6 +150,15 @@ func (s story) expect(match string, n int, want string) {
 	}
 }
 
+// differs returns an error unless the total of some day is as wanted.
+func (s story) differs(n int, want string) error {
+	s.Helper()
+	if got := s.total("", n); got != want {
+		return fmt.Errorf("day %d is %s, want %s", n, got, want)
+	}
+	return nil
+}
+
 func (s story) names() (names []string) {
 	s.Helper()
 	listing, err := s.Machines(s.Context(), "")
