@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
@@ -193,4 +194,41 @@ func TestOpenAPairBehindAnotherPrometheusCountsTwice(t *testing.T) {
 		found = errors.New("the target counts twice")
 	}
 	knowntest.Open(t, "counts twice", found)
+}
+
+// The same bytes come from one sender that has two series, and a connection for each of its queues.
+func TestOpenAPairWithoutAnUpCountsTwice(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "upless", "jobs")
+	s.also(func(cfg *Config) { cfg.WholeAfter = 6 * client.Second })
+	for slot := range 6 {
+		s.sendOn(0, s.samples(s.at(slot), `monitor="a"`, "jobs 8")...)
+		s.sendOn(1, s.samples(s.at(slot), `monitor="b"`, "jobs 8")...)
+		s.pass(interval * time.Millisecond)
+	}
+	s.pass(time.Minute)
+	s.Drained()
+	var found error
+	if s.total("jobs", 2, 3).Series[0].Lower[0] > 8 {
+		found = errors.New("the exporter counts twice")
+	}
+	knowntest.Open(t, "counts twice", found)
+}
+
+func TestOpenARestartForgetsThatATargetHasMoved(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "moved", "jobs,min=0")
+	s.sendPair(0, 3, 7000)
+	s.sendOn(0, s.samples(s.at(3), `monitor="a"`, "jobs stale", "up stale")...)
+	s.restart("")
+	for slot := 3; slot < 10; slot++ {
+		s.sendOn(1, s.scrape(s.at(slot)+7000, `monitor="b"`, "jobs 8")...)
+	}
+	s.awaitEndings()
+	s.Drained()
+	var found error
+	if !s.total("jobs", 6, 8).Complete {
+		found = errors.New("the former target stays a tail")
+	}
+	knowntest.Open(t, "stays a tail", found)
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
@@ -79,4 +81,21 @@ func TestASenderWithSeveralSites(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The same bytes come from a site whose sender has another name for it.
+func TestOpenALoneOtherSiteCountsUnderTheRelays(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "ayr", "jobs")
+	s.also(func(cfg *Config) { cfg.Site = s.machine })
+	s.sendSites(0, 4, "troon")
+	s.pass(time.Minute)
+	s.Drained()
+	got, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "jobs", Match: `{site="ayr"}`, From: s.at(1), To: s.at(1) + 1})
+	s.must(err)
+	var found error
+	if got.Complete && got.Stored > 0 {
+		found = errors.New("the other site's machine counts")
+	}
+	knowntest.Open(t, "machine counts", found)
 }
