@@ -423,6 +423,7 @@ var stories = map[string]func(*site){
 
 func TestStories(t *testing.T) {
 	cluster := nodetest.Start(t, 3)
+	feedtest.ForbidBackdating(t, cluster.Client()) // or a tail that a story awaits would be admitted within moments
 	all := maps.Clone(stories)
 	maps.Copy(all, storiesOfSeveralSeries)
 	maps.Copy(all, storiesOfUnstoredSamples)
