@@ -59,6 +59,9 @@ func (s substitute) against(name string, other *Stream) rivalry {
 			return rivalStays
 		}
 	case wire.SeriesOf(name) != wire.SeriesOf(s.For):
+		if isEarlier(name) && slices.Equal(s.Target.Labels, other.Target.Labels) { // a copy has the same scrapes there
+			return rivalStays
+		}
 	case wire.AddedTo(name) != "", name == s.For && s.Target.addsTo(other.Target):
 		return rivalStays // a producer stores there what the target allows of each scrape
 	default:
@@ -309,7 +312,7 @@ func (s *Catalog) freeTimeOf(sub substitute, machine string, span model.Span, re
 		return nil, err
 	}
 	span = model.Span{From: model.Floor(slices.Min(own.Times), sub.Period), To: slices.Max(own.Times) + sub.Period + sub.Reach()}.Intersect(span)
-	barred := slices.Concat(own.Holes, own.Retracted)
+	barred := slices.Concat(own.Holes, own.Retracted, s.copiedTimeOf(sub, machine))
 	for _, m := range s.Terms(machine) {
 		for i := range m.Streams {
 			rival, name := &m.Streams[i], s.MetricName(m.Streams[i].Metric)
@@ -335,4 +338,18 @@ func (s *Catalog) freeTimeOf(sub substitute, machine string, span model.Span, re
 		}
 	}
 	return free, nil
+}
+
+// copiedTimeOf returns the time in which a machine's history under another name has what a substitute would give.
+func (s *Catalog) copiedTimeOf(sub substitute, machine string) (copied []model.Span) {
+	counted := s.asCounted(sub)
+	own := share{Stream: &counted, metric: sub.For}
+	for _, name := range s.correctedIndex().histories[machine] {
+		for _, other := range s.Draft(0).sharesOf(s.Terms(name), s.Corrections(name)) {
+			if own.isLike(&other) {
+				copied = append(copied, other.span)
+			}
+		}
+	}
+	return copied
 }

@@ -99,3 +99,40 @@ func TestATakeInIsNamedForTheOtherMetricsOfASourceThatItCuts(t *testing.T) {
 		t.Errorf("the answer names %v", named)
 	}
 }
+
+// copiedTarget has the metric b for the first 40 seconds.
+func copiedTarget(labels map[string]string) wire.Stream {
+	target := &wire.Target{Labels: labels, Profile: []wire.Rule{{Metric: "b"}}}
+	return wire.Stream{Period: 1000, Start: new(int64(voidingStart)), End: new(int64(voidingStart + 40_000)), Target: target}
+}
+
+func TestASubstituteYieldsToACopyWithItsLabels(t *testing.T) {
+	v, _ := substituted(t)
+	name, rack := wire.Substitute{For: "target/x"}.Name(9<<32), map[string]string{"rack": "r1"}
+	aside := copiedTarget(rack)
+	aside.Target.Aside = true
+	v.take(wire.Declaration{Machines: []wire.Machine{{Name: "m", Streams: map[string]wire.Stream{name: aside, "target/x@2026-01-01": copiedTarget(rack)}}}})
+	v.takeIn(name, 10, 30)
+	givers := slices.DeleteFunc(giversOf(v.Counted(), "b"), func(s Source) bool {
+		return !s.counts().Contains(voidingStart+20_000) || s.FixedLabel("rack") != "r1"
+	})
+	if len(givers) != 1 {
+		t.Errorf("b has %d sources with that label", len(givers))
+	}
+}
+
+func TestNoSubstituteIsTakenInWhereAHistoryUnderAnotherNameCounts(t *testing.T) {
+	v, substitutes := substituted(t)
+	v.take(wire.Declaration{Machines: []wire.Machine{{
+		Name: "m@2026", Site: "ayr", Labels: map[string]string{wire.HistoryOf: "m"}, Streams: map[string]wire.Stream{"target/x": copiedTarget(nil)},
+	}}})
+	entries, err := v.PlanTakeIn(v.Machine("m"), 0, func(metric string, in model.Span) (Stored, error) {
+		if metric != substitutes[1] {
+			return Stored{Holes: []model.Span{in}}, nil
+		}
+		return Stored{Times: []int64{voidingStart + 10_000, voidingStart + 50_000}}, nil
+	})
+	if err != nil || len(entries) != 1 || entries[0].From != voidingStart+50_000 {
+		t.Errorf("got %v, %v", entries, err)
+	}
+}

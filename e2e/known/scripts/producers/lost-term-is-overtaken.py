@@ -1,7 +1,6 @@
 """An administrator labels the 200 machines of a relay gpu=l4, and the relay takes samples without a link. The cluster is restored from
 before that change, and the machines are labelled gpu=h100. The relay has a write token. It is killed, and so is a node, on the way.
-Right: newer samples are saved at once, and after the commands that the log gives, all the unsaved ones count under gpu=l4."""
-import re, shlex
+Right: newer samples are saved at once, and all the unsaved ones count under gpu=l4."""
 from lib import *
 
 names = ["n%d" % i for i in range(200)]
@@ -35,10 +34,7 @@ flags = c.flags(token=c.write_token())
 r = Relay(flags)
 send(t + 50_000, t + 55_000)
 stored("h100", t + 50_000, t + 55_000)
-mends = lambda: set(re.findall(r"runs lacuna (machines admit .*?--yes)", log("relay")))
-if not until(mends, 20): finish(False, "a mend in the log", log("relay")[-300:])
 stop(r.process, signal.SIGKILL)
 r = Relay(flags)
-for mend in mends(): c.do(*shlex.split(mend))
 stop(c.nodes[2], signal.SIGKILL)
 finish(True, "all readings under l4", stored("l4", t + 20_000, t + 50_000))
