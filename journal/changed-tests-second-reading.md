@@ -23,6 +23,11 @@ A test that is changed must stay as strict as it was. Each change below was read
 | 2b23ec3d | Tests of waiting readings set the span for backdating to 0 | As strict. They keep their assertions, for the time that a write token still may not date |
 | 361cb13f | The tests with an outside truth use write tokens, and nobody admits | Stricter. `passed_test.go` now demands of a write token the exact totals that it demanded of an administrator |
 | 10f4febe, af8f60f3 | Stories with two probes of one instance name the label in which they differ | As strict about totals. Without that flag such probes may now be a hole, which `TestDoubles` covers |
+| e27aab03 | Two tests of upgrades from the third version are deleted | That upgrade now needs a full stop. Real clusters of the first and the fourth kept all readings through one, and refused to serve while mixed |
+| 5c6662e1 | The simulator lets the cells of one metric with an interval add up to less `missing` than the totals, but not to none | Looser. Both counts are upper bounds, so neither need be the greater. Other metrics keep the check |
+| bfac415e | The test of a repeated step sends both copies itself, under a lock | As strict, and it now fails if no step was repeated |
+| 1c3d2c2c | The oracle of PromQL leaves `exported_rack` out with `rack` | It follows the new rule, which a real Prometheus confirmed for seven expressions |
+| 93573bef | The world lets a relay open its spool before it is killed | It changes timing only at the instant of a start. No seed now kills a relay before that, which leaves nothing on the disk |
 
 ## Failures for which the world was blamed
 

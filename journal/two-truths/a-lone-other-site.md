@@ -10,3 +10,6 @@ Once Ayr's own name comes, the other value waits too. What has counted stays, si
 **What ends it.** A matcher such as `{site="ayr"}` in the selectors.
 
 `TestOpenALoneOtherSiteCountsUnderTheRelays` shows it.
+
+**A second reader** agrees while the value is alone. Once the name in `--site` comes beside it, a renaming would end the old value within a few rounds, and another site would not.
+So the earlier time could be doubted if both go on. That is not built, and a void of those machines ends it.

@@ -32,3 +32,5 @@ Doubting all other aliases would take away every answer for which somebody has s
 **What ends it.** Void `NAME@START` where it overlaps `NAME`.
 
 **Shown by** `TestOpenAnEarlierVersionsSplitWithoutARetractionCountsTwice`.
+
+**A second reader** agrees with both, by reading. In each, the deciding word was an argument of a command that the earlier version did not store, and the two commands leave equal records.
