@@ -210,12 +210,13 @@ func (e *Exporter) Judge(tx *spool.Tx, result Result, t int64) (causes []string,
 	if result.own == nil || e.Targets[0].report != "" {
 		return nil, nil
 	}
-	verdict := tx.Judge(e.Machine, e.checks, health.Report{Time: t, Target: e.Labels(), Samples: result.health, Metrics: func(yield func(string) bool) {
+	report := health.Report{Time: t, Target: e.Labels(), Samples: result.health, MaySelect: e.set.MaySelect, Metrics: func(yield func(string) bool) {
 		series, _ := result.own.List.Series() // it has just been packed
 		for i := 0; i < len(series) && yield(series[i].Metric()); {
 			i++
 		}
-	}})
+	}}
+	verdict := tx.Judge(e.Machine, e.checks, report)
 	*result.own, err = e.set.Amend(*result.own, verdict, &e.Targets[0].Target.Target)
 	if err != nil {
 		result.Scrapes[0] = nil

@@ -184,7 +184,12 @@ func (v *Verdict) showsSlurmsSilence(record *Record) bool {
 		}
 		hasWord = hasWord || isSlurms(sample.Series.Metric())
 	}
-	if hasWord || v.report.Metrics == nil || !record.hadWorked(key, v.report.Time) || slices.ContainsFunc(slices.Collect(v.report.Metrics), isSlurms) {
+	asks := record.Collectors[key].isUnheardOf() && v.report.MaySelect != nil && v.report.MaySelect(slurmPrefix)
+	if hasWord || v.report.Metrics == nil || !asks && !record.hadWorked(key, v.report.Time) || slices.ContainsFunc(slices.Collect(v.report.Metrics), isSlurms) {
+		return false
+	}
+	if asks {
+		record.set(key, History{Question: v.questionAboutSlurm()})
 		return false
 	}
 	v.Causes = append(v.Causes, key)

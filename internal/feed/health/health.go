@@ -72,6 +72,8 @@ type Report struct {
 	Samples []scrape.Sample
 	// Metrics yields the metric of each selected sample. It is nil in a report that only serves to make a record.
 	Metrics iter.Seq[string]
+	// MaySelect, if set, tells whether a metric whose name has some prefix could be selected of the target.
+	MaySelect func(prefix string) bool
 }
 
 // Verdict is what a scrape does not know.

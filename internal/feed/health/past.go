@@ -40,6 +40,16 @@ func (v *Verdict) questionAbout(c *Check, collector Collector) *Question {
 	return q
 }
 
+// questionAboutSlurm returns the question about a target that gives nothing of Slurm. The metrics of single jobs prove
+// nothing, since an exporter of those alone has none on an idle machine.
+func (v *Verdict) questionAboutSlurm() *Question {
+	job := v.report.Target["job"]
+	return &Question{
+		From: v.report.Time, Job: job, Matchers: fmt.Sprintf("job=%q,instance=%q,", job, v.report.Target["instance"]),
+		Proof: scrape.Failure{Pattern: slurmPrefix + ".+", Except: slurmsOwn + "|slurm_job_.+"},
+	}
+}
+
 // Questions returns the keys of the collectors that the archive has yet to be asked about.
 func (r *Record) Questions() (keys []string) {
 	for key, h := range r.Collectors {

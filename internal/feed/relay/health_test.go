@@ -1,10 +1,10 @@
 package relay
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,22 +43,25 @@ func TestOpenAPlainStreamTakesTheZeroOfAFailedCollector(t *testing.T) {
 	knowntest.Open(t, "a complete 0", found)
 }
 
-func TestOpenANewSpoolDoesNotKnowThatASilentExporterHadSlurm(t *testing.T) {
+func TestANewSpoolAsksWhetherASilentExporterHadSlurm(t *testing.T) {
 	t.Parallel()
-	s := newSelector(t, nodetest.Start(t, 3), "n1", "slurm_cpus_total")
-	s.send(s.scrape(s.at(0), "", "slurm_cpus_total 8")...)
-	s.Drained()
-	s.dir = t.TempDir()
-	s.restart("")
-	for slot := 1; slot < 5; slot++ {
-		s.send(s.scrape(s.at(slot), "", "go_threads 1")...)
+	cluster, unknown := nodetest.Start(t, 3), math.NaN()
+	for metric, silent := range map[string]float64{"slurm_cpus_total": unknown, "slurm_queue_running": unknown, "slurm_job_memory_usage": 0} {
+		t.Run(metric, func(t *testing.T) {
+			t.Parallel()
+			s := newSelector(t, cluster, strings.ReplaceAll(metric, "_", "-"), metric)
+			s.send(s.scrape(s.at(0), "", metric+" 8")...)
+			s.Drained()
+			s.dir = t.TempDir()
+			s.restart("")
+			for slot := 1; slot < 5; slot++ {
+				s.send(s.scrape(s.at(slot), "", "go_threads 1")...)
+				s.Drained()
+			}
+			s.send(s.scrape(s.at(5), "", metric+" 8")...)
+			s.expectTotals(metric, 8, silent, silent, silent, silent, 8)
+		})
 	}
-	s.Drained()
-	var found error
-	if s.total("slurm_cpus_total", 4, 4).Complete {
-		found = errors.New("it is certainly absent")
-	}
-	knowntest.Open(t, "certainly absent", found)
 }
 
 func TestAFailedCollectorOfASendersTarget(t *testing.T) {

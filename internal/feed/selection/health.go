@@ -7,6 +7,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
@@ -44,6 +45,16 @@ func (set Set) Checks() health.Checks {
 		checks = append(checks, s.checks...)
 	}
 	return checks
+}
+
+// MaySelect tells whether a metric whose name has some prefix could be selected.
+func (set Set) MaySelect(prefix string) bool {
+	return slices.ContainsFunc(set, func(s *Selector) bool {
+		if s.Rule.Pattern == "" {
+			return strings.HasPrefix(s.metric(), prefix)
+		}
+		return strings.HasPrefix(s.prefix, prefix) || strings.HasPrefix(prefix, s.prefix)
+	})
 }
 
 // Amend returns a target's scrape with the samples that say what it does not know, as far as that is selected.
