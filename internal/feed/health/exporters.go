@@ -144,13 +144,18 @@ var slurmMetrics = map[string]string{
 
 // doubtSlurmCollector doubts the samples that the scrape has of the collector too, since some exporters give zeros.
 func doubtSlurmCollector(v *Verdict, c Collector) {
-	own, known := slurmMetrics[c.Name]
-	if !known {
-		v.Fail(scrape.Failure{Cause: c.Name, Pattern: slurmPrefix + ".+", Except: v.slurmsWorking()})
-		return
+	v.Fail(slurmFailure(c.Name, v.slurmsWorking()))
+	if slurmMetrics[c.Name] != "" {
+		doubtAbsentSlurm(v, c)
 	}
-	v.Fail(scrape.Failure{Cause: c.Name, Pattern: slurmPrefix + own})
-	doubtAbsentSlurm(v, c)
+}
+
+// slurmFailure returns a collector's metrics. One that is not known may have any but those of a pattern.
+func slurmFailure(collector, spared string) scrape.Failure {
+	if own, known := slurmMetrics[collector]; known {
+		return scrape.Failure{Cause: collector, Pattern: slurmPrefix + own}
+	}
+	return scrape.Failure{Cause: collector, Pattern: slurmPrefix + ".+", Except: spared}
 }
 
 // slurmsWorking returns a pattern for the metrics of the collectors that work.
@@ -171,6 +176,20 @@ func doubtAbsentSlurm(v *Verdict, _ Collector) {
 }
 
 func isSlurms(metric string) bool { return strings.HasPrefix(metric, slurmPrefix) }
+
+// MayDisown tells whether a metric can be either of those that [Disowns] is given.
+func MayDisown(metric string) bool { return isSlurms(metric) }
+
+// Disowns tells whether one sample of the metric sign says that the value which its scrape has of another metric is no
+// measurement. That holds whether or not the collector has ever worked.
+func Disowns(sign string, label func(name string) string, value float64, metric string) bool {
+	for _, c := range Known {
+		if c.Metric == sign && isSlurms(sign) && c.Kind != errorCount && !c.works(value, 0, "", nil) {
+			return isSlurms(metric) && slurmFailure(label(c.by), slurmsOwn).Covers(metric)
+		}
+	}
+	return false
+}
 
 // slurmsGauges are metrics that an exporter gives for as long as it reaches Slurm, even of an idle cluster.
 var slurmsGauges = []string{"slurm_cpus_total", "slurm_nodes_total", "slurm_nodes_idle", "slurm_scheduler_threads"}

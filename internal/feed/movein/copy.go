@@ -237,7 +237,7 @@ func (w *window) streamEvents(ctx context.Context) (events []event, summed *clie
 		if w.stream.rule.Sum {
 			more, err = w.viewsOf(ctx, cmp.Or(w.exporters[a], &exporter{address: a}))
 		} else {
-			err = b.read(ctx, w.old, w.at(a, named(w.stream.rule.Name)), w.wide, &w.room)
+			err = w.readPlain(ctx, a, b)
 		}
 		if err != nil {
 			return nil, nil, err

@@ -2,6 +2,7 @@ package movein
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 
@@ -89,6 +90,34 @@ func (t *task) earlierHealth(ctx context.Context, e *exporter, checks health.Che
 		}
 	}
 	return record, nil
+}
+
+// readPlain adds to a batch what an exporter has for the window's plain stream. The values that it disowns are unknown.
+func (w *window) readPlain(ctx context.Context, a address, b batch) error {
+	metric, signs := w.stream.rule.Name, batch{}
+	if err := b.read(ctx, w.old, w.at(a, named(metric)), w.wide, &w.room); err != nil || !health.MayDisown(metric) {
+		return err
+	}
+	names := labels.MustNewMatcher(labels.MatchRegexp, selection.NameLabel, strings.Join(health.Known.Patterns(), "|"))
+	if err := signs.read(ctx, w.old, w.at(a, names), w.wide, &w.room); err != nil {
+		return err
+	}
+	disowned := map[int64]bool{}
+	for _, s := range signs {
+		for _, sample := range s.Samples {
+			if !sample.IsMarker() && health.Disowns(s.Label(selection.NameLabel), s.Label, sample.Value, metric) {
+				disowned[sample.Time] = true
+			}
+		}
+	}
+	for _, s := range b {
+		for i, sample := range s.Samples {
+			if disowned[sample.Time] && !sample.IsMarker() && w.addressOf(s) == a {
+				s.Samples[i].Value = math.NaN()
+			}
+		}
+	}
+	return nil
 }
 
 // addFailures has some whole scrapes say what they do not know of a target's metrics.

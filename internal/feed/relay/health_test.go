@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
@@ -28,19 +27,34 @@ func (s selector) expectTotals(metric string, want ...float64) {
 	}
 }
 
-func TestOpenAPlainStreamTakesTheZeroOfAFailedCollector(t *testing.T) {
+func TestAPlainStreamDoesNotCountTheZeroOfAFailedCollector(t *testing.T) {
 	t.Parallel()
-	s := newSelector(t, nodetest.Start(t, 3), "n1")
-	s.restart("slurm_queue_running")
-	for slot, failed := range []int{0, 1, 0} {
-		s.send(s.scrape(s.at(slot), "", fmt.Sprint("slurm_queue_running ", 8-8*failed), fmt.Sprint(`slurm_exporter_collect_error{collector="queue"} `, failed))...)
+	cluster, unknown := nodetest.Start(t, 3), math.NaN()
+	for _, order := range []string{"together", "word-first", "value-first", "word-restart", "value-restart"} {
+		t.Run(order, func(t *testing.T) {
+			t.Parallel()
+			s := newSelector(t, cluster, order)
+			s.restart("slurm_queue_running")
+			for slot, failed := range []int{1, 0, 1, 1, 0, 0} {
+				all := s.scrape(s.at(slot), "", fmt.Sprint("slurm_queue_running ", 8-8*failed),
+					fmt.Sprint(`slurm_exporter_collect_error{collector="queue"} `, failed), `slurm_exporter_collect_error{collector="gpus"} 1`)
+				if order == "together" {
+					s.send(all...)
+					continue
+				}
+				first, second := all[:1], all[1:]
+				if strings.HasPrefix(order, "word") {
+					first, second = second, first
+				}
+				s.send(first...)
+				if s.Drained(); strings.HasSuffix(order, "restart") && slot > 0 {
+					s.restart("slurm_queue_running")
+				}
+				s.send(second...)
+			}
+			s.expectTotals("load", unknown, 8, unknown, unknown, 8, 8)
+		})
 	}
-	s.Drained()
-	var found error
-	if got := s.total("load", 1, 1); got.Complete {
-		found = fmt.Errorf("it is a complete %v", got.Series[0].Lower[0])
-	}
-	knowntest.Open(t, "a complete 0", found)
 }
 
 func TestANewSpoolAsksWhetherASilentExporterHadSlurm(t *testing.T) {

@@ -93,6 +93,11 @@ func (r *request) spoolDelivery(d *delivery) (wake int64) {
 		f.choose(d.samples)
 	}
 	f.takeRemnants()
+	for _, t := range d.disowned {
+		if !source.HasRetracted(instant(t)) {
+			tx.Retract(source, instant(t))
+		}
+	}
 	wake = f.wakeAt(r.interval)
 	if f.book != nil {
 		f.forgetHistory()

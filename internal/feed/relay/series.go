@@ -46,6 +46,8 @@ type delivery struct {
 	unusable []sample
 	// reports tell of the failed scrapes of targets that may feed a source of one series.
 	reports []report
+	// disowned has the times of the scrapes whose exporter says that its value for a plain stream is no measurement.
+	disowned []int64
 	// arrivals are the series that it was taken from, and for a sum the ups that pass its selector.
 	arrivals []arrival
 	// remnants are for a target.
@@ -192,6 +194,7 @@ func (r *request) read(message []byte, decode decoder) error {
 		r.bring(name, s, wanted)
 		r.countSeries(name, s)
 		r.hearReport(name, s)
+		r.hearDisowning(name, s)
 		if wanted {
 			r.unwritten += unwritten
 		} else {
@@ -327,6 +330,9 @@ func (r *request) take(s *sent, rule *Rule) (refused int) {
 		}
 		r.reject(1, unusableTime, rule.Name, machine, given.Timestamp, futureSlack)
 		a.unusable = a.unusable || isReal(given)
+	}
+	if rule.mayBeDisowned() {
+		d.disowned = append(d.disowned, r.targets.disownedAmong(a.samples, a.instance, d.key)...)
 	}
 	r.taken = append(r.taken, takenSeries{a.instance, a.others, d, from, len(d.samples)})
 	if a.unusable { // its machine must still show as a hole

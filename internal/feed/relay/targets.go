@@ -31,7 +31,8 @@ type targets struct {
 	// fed holds the sources that have had a series.
 	fed map[key]bool
 	// named holds the machine of each target that has given a series, by [anySibling].
-	named map[int64]string
+	named    map[int64]string
+	supplies map[supplyKey]*supply
 }
 
 type job struct {
@@ -98,6 +99,9 @@ func (t *targets) resume(k key, target int64) {
 	t.makeRoom()
 	if target != 0 {
 		t.named[anySibling(target)] = k.machine
+	}
+	if target != 0 && k.rule.mayBeDisowned() {
+		t.supply(target, k.rule).machines[k.machine] = true
 	}
 }
 
