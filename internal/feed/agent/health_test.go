@@ -60,6 +60,16 @@ func TestAnExportersOwnWord(t *testing.T) {
 			s.expectTotals("node_bonding_active", "0")
 			s.expectTotals("node_memory_MemFree_bytes", "4")
 		},
+		"a new spool learns from the archive that a silent exporter had Slurm": func(s *scraper) {
+			s.start("slurm_cpus_total", "other")
+			s.scrape("slurm_cpus_total 8\nother 1")
+			s.spool.Drained()
+			s.dir = s.TempDir()
+			s.flags = func(cfg *spool.Config) { cfg.Replaces = true }
+			s.start("slurm_cpus_total", "other")
+			s.scrape("other 1", "other 1")
+			s.expectTotals("slurm_cpus_total", "8", "?", "?")
+		},
 		"a health series counts though it is not selected": func(s *scraper) {
 			s.start("node_load1")
 			s.scrape(nodePage(true), nodePage(false))

@@ -93,6 +93,17 @@ func TestAFailureIsAHoleForItsMetricsAndForNoOthers(t *testing.T) {
 			t.Errorf("the readings of %s lack %d", metric, got)
 		}
 	}
+	shares := func(site, metric string) client.Shares {
+		return must(archive.Availability(t.Context(), client.AvailabilityQuery{Metric: metric, Match: `{site="` + site + `"}`, From: begin, To: end})).Total
+	}
+	if got, want := shares("marked", "load1"), shares("absent", "load1"); got.Reporting != want.Reporting || got.Coverage != want.Coverage || got.Off != 0 {
+		t.Errorf("the availability is %+v, and with gaps %+v", got, want)
+	}
+	for _, metric := range []string{"memory", "target/node"} {
+		if got := shares("marked", metric); got.Reporting != 1 {
+			t.Errorf("the availability of %s is %+v", metric, got)
+		}
+	}
 	bad := must(client.NewScrape(client.Sample{Metric: scrape.FailedMetric, Labels: map[string]string{"pattern": "("}, Value: 1}))
 	run := client.Run{Machine: "marked1", Metric: "target/node", Epoch: begin, Seq: scrapes + 1, Times: []int64{end}, Scrapes: client.Scrapes{bad}}
 	if refused := must(archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}})).Refused; len(refused) != 1 || refused[0].Code != client.CodeInvalid {

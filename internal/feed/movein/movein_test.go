@@ -274,6 +274,14 @@ var stories = map[string]func(*story){
 		s.shows("node_bonding_active", "", "0000000000")
 		s.shows("other", "", "1111111111")
 	},
+	"zeros-of-a-failed-collector": func(s *story) {
+		s.rules("slurm_queue_running")
+		s.series("slurm_queue_running{"+node+"}", "880080")
+		s.series(`slurm_exporter_collect_error{collector="queue",`+node+"}", "001100")
+		s.series(`slurm_exporter_collect_error{collector="gpus",`+node+"}", "111111")
+		s.copy()
+		s.shows("slurm_queue_running", "", "88??80")
+	},
 	"own-times": func(s *story) {
 		s.series(`up{`+node+"}", "11111111")
 		s.series(selection.Count+"{"+node+"}", "11111111")

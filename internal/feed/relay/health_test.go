@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
@@ -53,8 +54,29 @@ func TestAPlainStreamDoesNotCountTheZeroOfAFailedCollector(t *testing.T) {
 				s.send(second...)
 			}
 			s.expectTotals("load", unknown, 8, unknown, unknown, 8, 8)
+			q := client.Query{Metric: "load", Match: client.MatchMachines(order), From: s.at(0), To: s.at(5), Then: "min"}
+			answer, err := cluster.Client().Query(t.Context(), q)
+			if s.must(err); answer.Series[0].Upper[0] != 8 {
+				t.Errorf("between the scrapes, the least total is at most %v", answer.Series[0].Upper[0])
+			}
 		})
 	}
+}
+
+func TestOpenARestartSeparatesAFirstZeroFromItsExportersWord(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1")
+	s.restart("slurm_queue_running")
+	all := s.scrape(s.at(0), "", "slurm_queue_running 0", `slurm_exporter_collect_error{collector="queue"} 1`)
+	s.send(all[1:]...)
+	s.restart("slurm_queue_running")
+	s.send(all[0])
+	s.Drained()
+	var found error
+	if got := s.total("load", 0, 0); got.Complete && len(got.Series) > 0 {
+		found = fmt.Errorf("it is a complete %v", got.Series[0].Lower[0])
+	}
+	knowntest.Open(t, "a complete 0", found)
 }
 
 func TestANewSpoolAsksWhetherASilentExporterHadSlurm(t *testing.T) {

@@ -54,7 +54,7 @@ func (w *Worker) Run(ctx context.Context, out []byte, t *Table, task *Task, read
 	w.job = job{Table: t, task: task, ctx: ctx, reader: reader, counter: counter, out: out}
 	w.begin()
 	defer w.end()
-	for i := 0; i < len(task.Sources) && err == nil && !w.Scrapes; i++ {
+	for i := 0; i < len(task.Sources) && err == nil && (w.Level || !w.Scrapes); i++ {
 		err = reader.RetractFailed(ctx, i, &task.Sources[i], w.Metric, w.Memory)
 	}
 	for w.stretchIndex = 0; w.stretchIndex < t.stretches() && err == nil; w.stretchIndex++ {
