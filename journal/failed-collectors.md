@@ -42,11 +42,22 @@ The tables apply under any selectors. Tying them to the presets would have left 
 It makes no hole. The spool keeps for each machine when each collector first worked. With a time in place of a flag, a scrape that is sent again gets the same samples, and so retracts nothing.
 That first version forgot all this with its spool, and so at the upgrade: an exact 10 for 30, for as long as the collector failed. Now the spool asks the archive which metrics it has of the machine, once for each collector that fails when
 it is first heard of. The machine's scrapes wait for that answer, and are retracted if it says that the collector had worked. Marking them beforehand and taking the marks off later would be narrower, but every machine has such collectors,
-and each of its first scrapes would be rewritten. An exporter of Slurm that gives no word at all, and is already silent when a spool is made, is not asked about.
+and each of its first scrapes would be rewritten. 
+A target that gives nothing of Slurm is asked about too, if a selector could take such metrics. Those of single jobs are no proof, or an idle machine with an exporter of jobs would be a hole after each new spool.
 
 A text file that is broken for good would hide the failure of another, so each file that has a `node_textfile_mtime_seconds` is remembered too.
 
 A copy learns the same as it goes, and first looks at one hour of the old archive at each fourfold distance before its range, up to two years.
+
+## Plain streams
+
+One exporter of Slurm gives zeros while it fails. A plain `--metric` has no scrape in which to say so, and the exporter's word may come in a request before or after the zero.
+
+| option | why not |
+|---|---|
+| Wait for the whole scrape | A plain stream works behind filters, where no scrape is whole |
+| Leave the sample out | For a collector that is not in the table, it may be a true reading |
+| **Store it, and retract its slot** | It works in either order and over a restart. It costs a declaration for each failed scrape, and beyond 256 retractions the nearest are joined |
 
 ## Samples with times of their own
 

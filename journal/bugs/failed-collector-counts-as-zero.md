@@ -9,3 +9,7 @@
 **Fix.** The scrape [says which metrics it is not whole for](../failed-collectors.md).
 
 **Test.** `TestAnExportersOwnWord`, `TestAFailedCollectorOfASendersTarget`, `TestAFailureIsAHoleForItsMetricsAndForNoOthers`, and `failed-collector` in the copy's `TestStories`.
+
+**Three paths were missed at first.** A plain `--metric` took the zeros of a failed collector of Slurm, in a relay and in a copy. A new spool took a silent exporter of Slurm for one that never had any.
+An availability report on a metric called the failed time reporting. Their tests are `TestAPlainStreamDoesNotCountTheZeroOfAFailedCollector`, `zeros-of-a-failed-collector`,
+`TestANewSpoolAsksWhetherASilentExporterHadSlurm` and `TestAFailureIsAHoleForItsMetricsAndForNoOthers`.

@@ -38,6 +38,17 @@ func TestALaterCopyAddsMetrics(t *testing.T) {
 				s.Errorf("the third copy has %+v", again)
 			}
 		},
+		"a-failure-that-saved-scrapes-lack-is-no-series": func(s *story) {
+			s.Relay.Series = must(selection.ParseAll([]string{"jobs"}))
+			s.relayed(map[string]string{"job": "node"}, "111111")
+			for text, picture := range map[string]string{
+				"up{": "111111", `jobs{account="a",`: "111111", "node_textfile_scrape_error{": "011110", selection.Count + "{": "222222",
+			} {
+				s.series(text+node+"}", picture)
+			}
+			s.copy()
+			s.shows("jobs", "", "111111")
+		},
 		"one-series-over-each-seam": func(s *story) {
 			s.scraped(node, "123456789")
 			s.To = at(4)
