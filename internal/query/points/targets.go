@@ -25,7 +25,7 @@ type targetWork struct {
 	fixedOf *catalog.Source
 	// repeats tells that a series of the metric in hand has one of them too.
 	repeats bool
-	// failures has those of the sources of the target in hand, by their indexes.
+	// failures has the failed time of each source of the target in hand, by its index.
 	failures map[int]*view.Failures
 	// These are the lanes and samples of the series in hand.
 	lanes  []lane
