@@ -69,3 +69,12 @@ func ForgetSpells(cfg Config) error {
 	}
 	return s.commit(nil, nil)
 }
+
+// ParkInquiries parks the bundles that have inquiries, as a lane does that meets them before they are answered.
+func (s *Spool) ParkInquiries() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id := range s.inquiring {
+		s.parked[id] = true
+	}
+}
