@@ -127,7 +127,7 @@ func (r *request) reviewListings() {
 func (r *request) updateList(list *targetList, state *sender.State) {
 	next := map[instanceKey]map[string]*listedTarget{}
 	for _, t := range state.Targets {
-		k, identity := r.exporterOf("", upWith(t.Labels)), r.identityOfUp(t.Labels)
+		k, identity := r.exporterOf("", seriesWith(selection.Up, t.Labels)), r.identityOfUp(t.Labels)
 		// An earlier relay may have got the scrapes that the first list shows.
 		target := cmp.Or(list.targets[k][identity], &listedTarget{
 			key: k, identity: identity, labels: t.Labels, isNew: list.state != nil, latest: t.Scraped * one(list.state == nil),
@@ -161,12 +161,16 @@ func (r *request) updateList(list *targetList, state *sender.State) {
 	})
 }
 
-func upWith(target map[string]string) (up labelSet) {
-	all := withLabel(target, nameLabel, selection.Up)
+func seriesWith(metric string, labels map[string]string) (series labelSet) {
+	all := withLabel(labels, nameLabel, metric)
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		up = append(up, prompb.Label{Name: name, Value: all[name]})
+		series = append(series, prompb.Label{Name: name, Value: all[name]})
 	}
-	return up
+	return series
+}
+
+func (r *Relay) isListed(k instanceKey, identity string) bool {
+	return slices.ContainsFunc(r.listings.lists, func(l targetList) bool { return l.targets[k][identity] != nil })
 }
 
 // joinListed records that the targets which one sender lists for an exporter are no copies of each other.
@@ -198,7 +202,7 @@ func (r *request) firstHeard(list *targetList, k instanceKey, identity string) (
 		return timeOf(h)
 	}
 	for other, h := range r.listings.heard[k] {
-		if !slices.ContainsFunc(r.listings.lists, func(l targetList) bool { return l.targets[k][other] != nil }) {
+		if !r.isListed(k, other) {
 			first = earlier(first, timeOf(h))
 		}
 	}
@@ -273,7 +277,7 @@ func (r *request) declareListed(target *listedTarget, first int64) {
 }
 
 func (r *Relay) listedUp(target *listedTarget) arrival {
-	labels := upWith(target.labels)
+	labels := seriesWith(selection.Up, target.labels)
 	return arrival{address: listAddress, labels: labels, identity: r.identifyAt(listAddress, labels), isTarget: true}
 }
 

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -12,9 +11,9 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/feed/sender"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
@@ -27,6 +26,7 @@ type listingSender struct {
 	sync.Mutex
 	external, filters, rule string
 	targets                 []map[string]any
+	stored                  []prompb.TimeSeries
 	isDown                  bool
 	date                    time.Time // if set, its clock shows this
 }
@@ -40,6 +40,7 @@ func (l *listingSender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	config := fmt.Sprintf("global: {evaluation_interval: 1m, external_labels: {%s}}\nremote_write: [{url: 'http://relay', write_relabel_configs: [%s]}]", l.external, l.filters)
 	rule := map[string]any{"name": "jobs", "query": l.rule, "type": map[bool]string{true: "recording", false: "alerting"}[l.rule != ""]}
 	data := map[string]any{"yaml": config, "activeTargets": l.targets, "groups": []any{map[string]any{"rules": []any{rule}}}}
+	data["result"] = l.answer(r)
 	if l.isDown || json.MarshalWrite(w, map[string]any{"status": "success", "data": data}) != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
@@ -268,17 +269,4 @@ func TestWhatASenderShows(t *testing.T) {
 			storiesOfLists[name](newSelector(t, cluster, fmt.Sprint("m", i), "jobs", "up"))
 		})
 	}
-}
-
-// The second machine has the metric, which the filter keeps, and all its samples are lost.
-func TestOpenARelayDoesNotAskItsSenderForSeries(t *testing.T) {
-	t.Parallel()
-	s := newSelector(t, nodetest.Start(t, 3), "n1")
-	s.restart("jobs")
-	s.withSender(func(l *listingSender) { l.filters = "{source_labels: [__name__], regex: 'go_.*', action: drop}" }).besideBareTarget("gpu", 2)
-	var found error
-	if s.siteIsComplete("load", 1) {
-		found = errors.New("the total is complete without that machine")
-	}
-	knowntest.Open(t, "is complete without", found)
 }

@@ -168,7 +168,7 @@ func (r *Relay) loadNotes(hasSources bool) error {
 		case n.kind == labelsNote:
 			r.resumeLabelsNote(&n)
 			return nil
-		case n.kind == pairLabelsNote: // it has been read
+		case n.kind == pairLabelsNote, n.kind == recalledNote: // they are read elsewhere
 			return nil
 		case n.kind == sitesNote:
 			if n.sites.selection == r.selection() {
@@ -292,6 +292,8 @@ const (
 	pairLabelsNote
 	// See sites.go for this one.
 	sitesNote
+	// See recalled.go for this one.
+	recalledNote
 )
 
 // name names a source in the spool.
@@ -323,6 +325,7 @@ type note struct {
 	senders    sendersOf
 	pairLabels pairLabels
 	sites      siteValues
+	recalled   recalled
 }
 
 func (n *note) encode() []byte {
@@ -390,6 +393,9 @@ func (n *note) code(c *coder) {
 	case pairLabelsNote:
 		c.flags(&n.pairLabels.isKnown)
 		codeList(c, &n.pairLabels.names, func(name *string) { c.texts(name) })
+	case recalledNote:
+		c.texts(&n.recalled.selection)
+		c.ints(&n.recalled.to)
 	case sitesNote:
 		n.sites.code(c)
 	case sendersNote:

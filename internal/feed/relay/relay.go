@@ -285,8 +285,9 @@ func (r *Relay) Run(ctx context.Context) {
 		background.Go(func() { r.keepScraping(ctx, e) })
 	}
 	background.Go(func() { r.keepEnding(ctx) })
-	for _, s := range r.Senders {
+	for i, s := range r.Senders {
 		background.Go(func() { r.keepReading(ctx, s) })
+		background.Go(func() { r.keepRecalling(ctx, i) })
 	}
 	for sleep.For(ctx, time.Second) == nil && !r.IsOutdated() {
 		r.tick()
@@ -467,7 +468,12 @@ func (r *request) store() error {
 		}
 		if r.reviews {
 			r.reviewCensuses()
+		}
+		if r.reviews || r.recall != nil {
 			r.reviewListings()
+		}
+		if r.recall != nil {
+			r.reviewRecall()
 		}
 		r.noteHeard()
 		r.savePairLabels()

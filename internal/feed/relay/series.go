@@ -120,6 +120,8 @@ type request struct {
 	sitesChanged bool
 	// heardReports are its ups and counts, if the relay reads its senders.
 	heardReports []heardReport
+	// recall is set if it brings what a sender has stored.
+	recall *recall
 
 	// packet is its body, and incoming the series that may belong to selected scrapes.
 	packet    packet

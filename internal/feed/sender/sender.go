@@ -1,5 +1,5 @@
 // Package sender reads what a Prometheus or a vmagent says of itself, and remote write does not: its targets, its external
-// labels, its filters, its recording rules and its clock. A reading shows only the present, and a failed one proves nothing.
+// labels, its filters, its recording rules, its clock and its stored series. A reading shows only the present, and a failed one proves nothing.
 package sender
 
 import (
@@ -69,6 +69,8 @@ type Reader struct {
 	base   *url.URL
 	client *http.Client
 	latest atomic.Pointer[State]
+	// server has the settings of the latest state, if the sender stores what it scrapes and shows its filters.
+	server atomic.Pointer[settings]
 }
 
 // maxReply limits a reply. The list of 100,000 targets takes about as much.
@@ -120,10 +122,15 @@ func (r *Reader) Read(ctx context.Context) error {
 	}
 	state.ExternalLabels, state.Filtering = settings.externalNames(), settings.filtering()
 	state.Targets, err = r.readTargets(ctx, settings)
-	if err == nil {
-		r.latest.Store(state)
+	if err != nil {
+		return err
 	}
-	return err
+	if state.Lossy == nil || state.Filtering == Hidden { // only a server has rules
+		settings = nil
+	}
+	r.server.Store(settings)
+	r.latest.Store(state)
+	return nil
 }
 
 func (r *Reader) readTargets(ctx context.Context, s *settings) (all []Target, _ error) {
@@ -135,7 +142,7 @@ func (r *Reader) readTargets(ctx context.Context, s *settings) (all []Target, _ 
 	}
 	_, err := r.getData(ctx, "/api/v1/targets", "state=active", &list)
 	for _, listed := range list.Active {
-		if labels := s.sentAs(listed.Labels); labels != nil {
+		if labels := s.sentAs("up", listed.Labels); labels != nil {
 			all = append(all, Target{labels, max(listed.LastScrape.UnixMilli(), 0)})
 		}
 	}

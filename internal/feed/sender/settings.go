@@ -119,14 +119,14 @@ func (s *settings) filtering() Filtering {
 	return DropsNone
 }
 
-// sentAs returns the labels with which a target's up is sent, or nil if it is not.
-func (s *settings) sentAs(target map[string]string) map[string]string {
-	all := map[string]string{model.MetricNameLabel: "up"}
+// sentAs returns the labels with which a series is sent, or nil if it is not sent under its name.
+func (s *settings) sentAs(metric string, stored map[string]string) map[string]string {
+	all := map[string]string{model.MetricNameLabel: metric}
 	maps.Copy(all, s.Global.ExternalLabels)
-	maps.Copy(all, target)
+	maps.Copy(all, stored)
 	for _, r := range s.Routes {
 		sent := labels.NewBuilder(labels.FromMap(all))
-		if relabel.ProcessBuilder(sent, r.Filters...) && sent.Get(model.MetricNameLabel) == "up" {
+		if relabel.ProcessBuilder(sent, r.Filters...) && sent.Get(model.MetricNameLabel) == metric {
 			return sent.Del(model.MetricNameLabel).Labels().Map()
 		}
 	}
