@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 )
 
-// Series is one that a sender has stored, with the labels under which it is sent and without its name. First and Last are the
+// Series is a stored series of a sender, with the labels under which it is sent and without its name. First and Last are the
 // times of its samples in some span, in Unix milliseconds.
 type Series struct {
 	Labels      map[string]string
