@@ -38,8 +38,9 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s
 		}
 		first, rows := 0, map[string][]int{}
 		for _, sampling := range samplings {
-			some := &windows{w.function, w.length, w.ends.after(first).head(sampling.steps), w.parameter[first:], w.at.after(first).head(sampling.steps), w.holes}
-			v, err := c.sample(operand, some, sampling.resolution)
+			some := *w
+			some.ends, some.parameter, some.at = w.ends.after(first).head(sampling.steps), w.parameter[first:], w.at.after(first).head(sampling.steps)
+			v, err := c.sample(operand, &some, sampling.resolution)
 			if err != nil || len(samplings) == 1 {
 				return v, err
 			}

@@ -21,6 +21,8 @@ type Window struct {
 	Doubts  []Doubt
 	// Missing is the most readings that the window can lack.
 	Missing int64
+	// Ties makes no change or reset of a step between two points that tie; see [Ties].
+	Ties bool
 	// Points, if any has lost something, are all those of a subquery in the window. They are Step apart.
 	Points []Point
 	Step   int64
@@ -389,6 +391,9 @@ func (w *doubtful) steps(name string, kind gist.Kind, each float64) Point {
 	case w.all.MayBeNaN:
 		fewest, most = 0, inf // NaN between two samples hides a reset
 	case len(points) > 0:
+		if w.Ties {
+			points = slices.CompactFunc(points, Ties)
+		}
 		fewest, most = stepsOf(points, kind)
 	case w.gist.Count == 0:
 		fewest, _ = w.known(name)
