@@ -39,6 +39,17 @@ func (m *Matcher) Positive() *Matcher {
 	return &positive
 }
 
+// Negative returns the matcher that fails the values which m names. m must not be narrowed.
+func (m *Matcher) Negative() *Matcher {
+	negative := m.Positive()
+	if negative.Type == labels.MatchEqual {
+		negative.Type = labels.MatchNotEqual
+	} else {
+		negative.Type = labels.MatchNotRegexp
+	}
+	return negative
+}
+
 // OnExported returns the same test of a series' own label, where a fixed label has overruled that. m must not be narrowed.
 func (m *Matcher) OnExported() *Matcher {
 	exported := *m

@@ -52,8 +52,8 @@ func (e *Service) OverruledMatchers(ctx context.Context, c SeriesChoice) (indexe
 	}
 	for _, i := range suspects {
 		own, name := c, c.Matchers[i].Name
-		own.Matchers = append(slices.Clip(plain), c.Matchers[i].Positive().OnExported())
-		occurs, err := e.hasExported(ctx, snapshot, own, name)
+		own.Matchers = plain
+		occurs, err := e.hasExported(ctx, snapshot, own, c.Matchers[i].Positive())
 		switch {
 		case err != nil:
 			return nil, err
@@ -84,12 +84,14 @@ func (e *Service) asksForForeignValue(ctx context.Context, snapshot *inventory.S
 	return err == nil && len(targets) == 0 && !slices.ContainsFunc(snapshot.StreamMetrics(c.Names), hasStreams), err
 }
 
-// mostProbedDays bounds the targets × days whose series are searched for a value. Beyond that, only the range's last day is, since the
-// search would take far longer than a query that uses stored totals.
+// mostProbedDays bounds the targets × days whose series are searched for a value. That takes far longer than a query that uses stored
+// totals. So beyond it, only the range's last day is searched, unless a sample of the targets has some value of its own.
 const mostProbedDays = 50_000
 
-// hasExported tells whether a chosen target, or a series that it has stored, has its own value for a label.
-func (e *Service) hasExported(ctx context.Context, snapshot *inventory.Snapshot, c SeriesChoice, label string) (bool, error) {
+// hasExported tells whether a chosen target, or a series that it has stored, has its own value that passes a matcher.
+func (e *Service) hasExported(ctx context.Context, snapshot *inventory.Snapshot, c SeriesChoice, m *catalog.Matcher) (bool, error) {
+	anyValue, label := c, m.Name
+	c.Matchers = append(slices.Clip(c.Matchers), m.OnExported())
 	targets, err := e.targetsInService(ctx, snapshot, &c)
 	if slices.ContainsFunc(targets, func(s catalog.Source) bool { return s.FixedLabel(catalog.Exported+label) != "" }) {
 		return true, nil
@@ -103,7 +105,14 @@ func (e *Service) hasExported(ctx context.Context, snapshot *inventory.Snapshot,
 		days += float64(max(min(s.End, end)-max(s.Start, c.Span.From), 0)) / float64(model.Day)
 	}
 	if days > mostProbedDays {
-		c.Span.From = max(c.Span.From, end-model.Day)
+		lastDay := c
+		lastDay.Span.From = max(c.Span.From, end-model.Day)
+		if found, err := e.findOwn(ctx, lastDay, label); err != nil || found.other {
+			return found.other, err
+		}
+		if found, err := e.sampleOwn(ctx, anyValue, label); err != nil || !found.other {
+			return false, err
+		}
 	}
 	found, err := e.findOwn(ctx, c, label)
 	return found.other, err
@@ -140,16 +149,18 @@ func (e *Service) mayMeanOwn(ctx context.Context, c SeriesChoice, i int) (bool, 
 	c.Matchers = slices.Clone(c.Matchers)
 	c.Matchers[i] = positive
 	found, err := e.sampleOwn(ctx, c, positive.Name)
-	if err != nil || found != (ownValues{}) {
-		return found.same && found.other, err
+	if err != nil || found.same && found.other {
+		return err == nil, err
 	}
-	c.Matchers[i] = positive.OnExported() // the named machines lack the metric, so another may report on them
+	// Another machine may report on the named ones.
+	c.Matchers[i] = positive.Negative()
+	c.Matchers = append(c.Matchers, positive.OnExported())
 	found, err = e.sampleOwn(ctx, c, positive.Name)
 	return found.other, err
 }
 
-// Up to allProbed targets are all asked for their labels. Of more, one of each name is, and at most fewProbed.
-const allProbed, fewProbed = 64, 16
+// mostProbed is how many targets are asked for their labels. Of more, one of each name is.
+const mostProbed = 64
 
 // sampleOwn is findOwn for a sample of the chosen targets, since the exporters of one job mostly give the same labels.
 func (e *Service) sampleOwn(ctx context.Context, c SeriesChoice, label string) (ownValues, error) {
@@ -157,11 +168,11 @@ func (e *Service) sampleOwn(ctx context.Context, c SeriesChoice, label string) (
 	if len(targets) == 0 {
 		return ownValues{}, err
 	}
-	if len(targets) > allProbed {
+	if len(targets) > mostProbed {
 		var sample []catalog.Source
 		var machines []string
 		for _, s := range targets {
-			if len(sample) < fewProbed && !slices.ContainsFunc(sample, func(o catalog.Source) bool { return o.Metric == s.Metric }) {
+			if len(sample) < mostProbed && !slices.ContainsFunc(sample, func(o catalog.Source) bool { return o.Metric == s.Metric }) {
 				sample, machines = append(sample, s), append(machines, s.Machine.Name)
 			}
 		}

@@ -181,7 +181,10 @@ func TestRatesOfEqualCountersAreEqual(t *testing.T) {
 	a := startArchive(t)
 	a.relayed(t, wire.Machine{Name: "head", Site: "ayr"}, nil, func(n int) []scrape.Sample {
 		calls := float64(10_000 + 103*n + n*n%7)
-		return []scrape.Sample{{Series: seriesOf("node_calls"), Value: calls}, {Series: seriesOf("node_good"), Value: calls}}
+		return []scrape.Sample{
+			{Series: seriesOf("node_calls"), Value: calls}, {Series: seriesOf("node_good"), Value: calls},
+			{Series: seriesOf("node_steady"), Value: float64(10_000 + 103*n)},
+		}
 	})
 	const good, calls = "rate(node_good[7m])", "rate(node_calls[7m])"
 	for _, line := range []string{"", "certain", "possible", "observed"} {
@@ -189,6 +192,8 @@ func TestRatesOfEqualCountersAreEqual(t *testing.T) {
 			good + " / " + calls + " < 1": "", "100 * " + good + " / " + calls + " < 100": "", calls + " - " + good + " > 0": "",
 			"sum(" + good + ") != sum(" + calls + ")": "", good + " / " + calls + " >= 1": "1", good + " < bool " + calls: "0",
 			"floor(" + good + " / " + calls + ")": "1", "sgn(" + good + " - " + calls + ") != 0": "",
+			"changes((" + good + " / " + calls + ")[5m:1m]) > 0": "", "resets((" + good + " / " + calls + ")[5m:1m])": "0",
+			"changes(rate(node_steady[3m])[5m:1m])": "0", "changes(rate(node_calls[2m])[5m:1m]) > 0": "4",
 		})
 	}
 	a.expectValues(t, "observed", map[string]string{"(" + good + " / " + calls + ") % 1": "0"})
@@ -304,4 +309,61 @@ func TestADoubtIsFoundInOneJobAmongManyTargets(t *testing.T) {
 	}
 	a.scrapes(t, "zeus", "transfers", 1, slices.Repeat([]scrape.Scrape{s}, 10)...)
 	a.expectValues(t, "", map[string]string{`sum by (site) (slurm_moved)`: "refused: exported_site"})
+}
+
+// The head node reports the load of wn1, which has that metric too, and the load of its site's neighbour.
+func TestAMatcherIsRefusedIfAnotherExporterReportsOnItsMachine(t *testing.T) {
+	t.Parallel()
+	a := startTwoNodes(t)
+	a.relayed(t, wire.Machine{Name: "head", Site: "bern"}, map[string]string{"job": "batch"}, func(int) []scrape.Sample {
+		return []scrape.Sample{
+			{Series: seriesOf("node_load1", "machine", "wn1"), Value: 7}, {Series: seriesOf("node_cpu", "site", "ayr"), Value: 4},
+		}
+	})
+	a.expectValues(t, "", map[string]string{
+		`node_load1{machine="wn1"}`:                        "refused: exported_machine",
+		`sum(node_load1{machine!="wn1"})`:                  "refused: exported_machine",
+		`sum(node_cpu{site="ayr"})`:                        "refused: exported_site",
+		`node_load1{machine="wn1",job="node"}`:             "10",
+		`node_load1{machine="wn1",exported_machine=~".*"}`: "10",
+		`node_load1{exported_machine="wn1"}`:               "7",
+		`node_load1{machine="wn2"}`:                        "50",
+		`sum(node_load1{site="ayr"})`:                      "60",
+	})
+}
+
+// manyTargets declares 70 targets of one job from some days ago. The named machines store one series with a label in their first scrape.
+func (a *archive) manyTargets(t *testing.T, days int, label string, values map[string]string) {
+	t.Helper()
+	var machines []wire.Machine
+	start := minuteAt(-days * 24 * 60)
+	for i := range 70 {
+		m := slurm(fmt.Sprint("wn", i), "ayr", "slurm")
+		m.Start = start
+		machines = append(machines, m)
+	}
+	a.declareAll(t, machines...)
+	for _, m := range machines {
+		series := seriesOf("slurm_info")
+		if value, has := values[m.Name]; has {
+			series = seriesOf("slurm_info", label, value)
+		}
+		s, err := scrape.New(scrape.Sample{Series: series, Value: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.write(t, wire.Write{Runs: []wire.Run{{Machine: m.Name, Metric: "target/slurm", Seq: 1, Time: *start, Scrapes: wire.Scrapes{s}}}})
+	}
+}
+
+func TestAnOwnValueIsFoundLongBeforeTheEndOfAWideRange(t *testing.T) {
+	t.Parallel()
+	const days = 800
+	a, architectures := startArchive(t), map[string]string{}
+	for i := range 70 {
+		architectures[fmt.Sprint("wn", i)] = "x86_64"
+	}
+	architectures["wn37"] = "aarch64"
+	a.manyTargets(t, days, "machine", architectures)
+	a.expectValues(t, "observed", map[string]string{fmt.Sprintf(`count(count_over_time(slurm_info{machine!="aarch64"}[%dd]))`, days+1): "69"})
 }

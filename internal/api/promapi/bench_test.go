@@ -37,6 +37,8 @@ func BenchmarkExpressionsOfSeries(b *testing.B) {
 		{"rate", `sum(rate(slurm_jobs{site="plain"}[1h]))`},
 		{"relabelled", `sum(rate(slurm_jobs{site="relabelled"}[1h]))`},
 		{"pattern", `sum({__name__=~"slurm_.*",site="plain"})`},
+		{"by-site", `sum by (site) (slurm_jobs)`},
+		{"one-machine", `slurm_jobs{machine="m2"}`},
 	} {
 		b.Run(test[0], func(b *testing.B) {
 			for b.Loop() {

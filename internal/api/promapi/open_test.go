@@ -3,9 +3,15 @@ package promapi_test
 import (
 	"cmp"
 	"fmt"
+	"regexp"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -30,4 +36,36 @@ func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	knowntest.Open(t, `got \[\+Inf\]`, unless(answer.Series[0].Upper[0] == 64, answer.Series[0].Upper))
+}
+
+// One of 70 targets of a job reports on another machine. Among fewer targets, the matcher is refused.
+func TestOpenAnOwnLabelOfOneAmongManyTargetsIsOverlooked(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.manyTargets(t, 0, "machine", map[string]string{"wn37": "wn1"})
+	_, body := a.post(t, "query", fmt.Sprint(`query=count(slurm_info{machine="wn1"})&time=`, *minuteAt(0)/1000))
+	knowntest.Open(t, `"success".*,"1"\]`, unless(strings.Contains(body, "exported_machine"), body))
+}
+
+// An evaluator asks 20 s into each minute, and compares the answer with 50 itself. The reading of 60 comes just after that.
+func TestOpenAnEvaluatorThatGivesNoSignPassesOverALateBreach(t *testing.T) {
+	t.Parallel()
+	var behind atomic.Int64
+	setClock := func(to int64) { behind.Store(int64(time.Since(time.UnixMilli(to)))) }
+	setClock(*minuteAt(3) + 20_000)
+	cluster := nodetest.Start(t, 3, func(cfg *node.Config) {
+		cfg.Now = func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
+	})
+	a := &archive{url: cluster.URL(0), native: cluster.Client()}
+	a.declare(t, wire.Machine{Name: "m", Site: "ayr", Start: minuteAt(0), Streams: everyMinute("jobs")})
+	readings := []float64{10, 10, 10, 60, 10, 10, 10}
+	var seen string
+	for i, sent := range []int{3, 5, 6, 7} {
+		now := *minuteAt(3+i) + 20_000
+		setClock(now)
+		a.send(t, "m", "jobs", 0, wire.Minute, readings[:sent]...)
+		_, body := a.post(t, "query", fmt.Sprint("query=sum(jobs)&time=", now/1000))
+		seen += regexp.MustCompile(`"\d+"`).FindString(body)
+	}
+	knowntest.Open(t, `got ("10"){4}$`, unless(strings.Contains(seen, "60"), seen))
 }
