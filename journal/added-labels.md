@@ -37,7 +37,7 @@ The inventory knows the labels of machines and targets, and only the replicas kn
 |---|---|
 | Take any value that no machine has for the series' own | Needs no question. But `absent(x{machine="new"})` would be uncertain whenever any target has a hole |
 | Refuse | The mend is easy, but the meaning is plain |
-| **Ask the replicas whether a series has the value** | Chosen. Only a matcher that names no machine, or no site with the metric, costs that listing. Beyond 50,000 targets × days it covers the last day alone, which can miss |
+| **Ask the replicas whether a series has the value** | Chosen. Only a matcher that names no machine, or no site with the metric, costs that listing. Beyond 50,000 targets × days it covers the last day, and the rest only if a sample has the label |
 
 If all series with the value lie in holes, the matcher stays Lacuna's. A positive one then matches no source, which the answer says. A negative one keeps those targets' unseen series, so its bounds hold.
 
@@ -47,5 +47,13 @@ An outside test then gave a site an exporter of transfers, to other sites and to
 My next try refused wherever some series had an exported label and some had not. The seeded world failed at once, rightly: one of its guests has a `site`, and that stopped every `by (site)`. A series whose own value is Lacuna's looks like one
 without the label, so the replicas now say which of the three each series is.
 
-**What it costs.** One more listing for each selector of series and each of the two labels that it matches or groups by, and a second if the named machines lack the metric. That about doubles the smallest such questions; it was not measured.
-Of over 64 targets, one of each job is listed, and that sample can miss. The lasting mend is a note in the inventory, made at the first write of such a series, as for a broken limit. No other question would then need a listing.
+**What it costs.** One more listing for each selector of series and each of the two labels that it matches or groups by, and for a matcher a second among the other machines, since any of them may report on the named one.
+Of over 64 targets, one of each job is listed, and that sample can miss, which is a known issue. These are milliseconds in `BenchmarkExpressionsOfSeries`, with 1,000 targets on a busy machine:
+
+| listed | `sum(rate(x{site="a"}[1h]))` | `sum by (site) (x)` | `x{machine="m"}` |
+|---|---|---|---|
+| a sample of the named machines | 20 | 20 | 1.7 |
+| **and a sample of the others** | 20 | 22 | 3.1 |
+| every target | 40 | 33 | 18 |
+
+To list every target would also undo the stored totals of long ranges. The lasting mend is a note in the inventory, made at the first write of such a series, as for a broken limit. No other question would then need a listing.

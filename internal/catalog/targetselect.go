@@ -40,7 +40,9 @@ func (s Source) Fixed() []Label {
 
 // FixedLabel returns the value of one of [Source.Fixed], or "" if the label is open.
 func (s Source) FixedLabel(name string) string {
-	if strings.HasPrefix(name, Exported) || name == wire.OwnLabels || s.Target.keepsOwn(name) {
+	mayBecome := func(l Label) bool { return strings.HasSuffix(name, l.Name) }
+	renamed := strings.HasPrefix(name, Exported) && (slices.ContainsFunc(s.Machine.Labels, mayBecome) || slices.ContainsFunc(s.Target.Labels, mayBecome))
+	if renamed || name == wire.OwnLabels || s.Target.keepsOwn(name) {
 		return fixedIn(s.Fixed(), name)
 	}
 	return cmp.Or(s.Machine.Label(name), fixedIn(s.Target.Labels, name))

@@ -61,7 +61,7 @@ func TestOpenAnEvaluatorThatGivesNoSignPassesOverALateBreach(t *testing.T) {
 	readings := []float64{10, 10, 10, 60, 10, 10, 10}
 	var seen string
 	for i, sent := range []int{3, 5, 6, 7} {
-		now := *minuteAt(3+i) + 20_000
+		now := *minuteAt(3 + i) + 20_000
 		setClock(now)
 		a.send(t, "m", "jobs", 0, wire.Minute, readings[:sent]...)
 		_, body := a.post(t, "query", fmt.Sprint("query=sum(jobs)&time=", now/1000))
