@@ -120,6 +120,7 @@ func (s *Catalog) countSubstitutes(machine string, voids []Correction, byMetric 
 			names = append(names, c.Metric)
 		}
 	}
+	var ofStreams []part
 	for _, name := range names {
 		for _, m := range s.Terms(machine) {
 			source, has := m.Source(s.metricIDs[name])
@@ -130,7 +131,40 @@ func (s *Catalog) countSubstitutes(machine string, voids []Correction, byMetric 
 				for _, span := range s.piecesOf(sub, machine, takenIn(list, name), voids, byMetric) {
 					s.countPiece(sub, part{*sub.Stream, m, source.ID}, span, byMetric)
 				}
+				if sub.Target == nil {
+					ofStreams = append(ofStreams, part{*sub.Stream, m, source.ID})
+				}
 			}
+		}
+	}
+	for _, whole := range ofStreams {
+		s.addTailsOf(whole, takenIn(list, s.MetricName(whole.Metric)), voids, byMetric)
+	}
+}
+
+// addTailsOf has the metric of a stream's substitute unknown for a hold after the time that is taken in, wherever nothing gives it.
+// A stream that had yet to get a term has no holes of its own to show there.
+func (s *Catalog) addTailsOf(whole part, taken []model.Span, voids []Correction, byMetric map[uint32][]part) {
+	sub, _ := s.substituteIn(new(whole.Stream))
+	if whole.Stream = s.asCounted(sub); whole.Metric == sub.Metric {
+		return
+	}
+	var held, given []model.Span
+	for _, span := range taken {
+		held = append(held, unvoided(model.Span{From: span.To, To: span.To + sub.Reach()}.Intersect(sub.life()), voids, sub.For, sub.Period)...)
+	}
+	for metric, parts := range byMetric {
+		for i := range parts {
+			if p := &parts[i]; sub.against(s.MetricName(metric), &p.Stream) == rivalYields {
+				given = append(given, model.Span{From: model.Floor(p.Start, sub.Period), To: model.Ceil(min(p.HeldTo(), model.MaxTime), sub.Period)})
+			}
+		}
+	}
+	for _, span := range model.Subtract(model.Union(held, math.MaxInt), model.Union(given, math.MaxInt)) {
+		if !span.Empty() {
+			tail := whole.around(span)[1][0]
+			tail.makeTail()
+			byMetric[tail.Metric] = append(byMetric[tail.Metric], tail)
 		}
 	}
 }

@@ -79,6 +79,22 @@ func TestWhateverIsTakenInAMetricHasOneSourceAtATime(t *testing.T) {
 	}
 }
 
+func TestAMetricThatOnlyASubstituteHasIsUnknownWhereThatBreaksOff(t *testing.T) {
+	v, _ := substituted(t)
+	name := wire.Substitute{For: "new"}.Name(0)
+	v.take(wire.Declaration{Backdate: true, Machines: []wire.Machine{{Name: "m", Site: "ayr", Streams: map[string]wire.Stream{
+		name: {Period: 1000, Hold: 3000, Start: new(int64(voidingStart))},
+	}}}})
+	v.takeIn(name, 10, 20)
+	v.takeIn(name, 21, 30)
+	for second, want := range map[int64]int{9: 0, 19: 1, 20: 1, 21: 1, 22: 1, 31: 1, 32: 0} {
+		isAbsent := func(s Source) bool { return !s.counts().Contains(voidingStart + 1000*second) }
+		if n := len(slices.DeleteFunc(giversOf(v.Counted(), "new"), isAbsent)); n != want {
+			t.Errorf("%d sources after %d seconds, want %d", n, second, want)
+		}
+	}
+}
+
 func TestOneSubstituteDoesNotCutAnother(t *testing.T) {
 	v, substitutes := substituted(t)
 	v.takeIn(substitutes[0], 10, 30)
