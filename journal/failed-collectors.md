@@ -59,6 +59,8 @@ One exporter of Slurm gives zeros while it fails. A plain `--metric` has no scra
 | Leave the sample out | For a collector that is not in the table, it may be a true reading |
 | **Store it, and retract its slot** | It works in either order and over a restart. It costs a declaration for each failed scrape, and beyond 256 retractions the nearest are joined |
 
+At first a collector that is not in the table disowned every metric. A second reader showed that one which never works then retracts all plain streams for good.
+
 ## Samples with times of their own
 
 A producer that scrapes stored them as of the present, even if their source had stopped half an hour before. They now count if their time is within a hold of the scrape, and are otherwise NaN.

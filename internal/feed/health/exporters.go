@@ -181,11 +181,16 @@ func isSlurms(metric string) bool { return strings.HasPrefix(metric, slurmPrefix
 func MayDisown(metric string) bool { return isSlurms(metric) }
 
 // Disowns tells whether one sample of the metric sign says that the value which its scrape has of another metric is no
-// measurement. That holds whether or not the collector has ever worked.
+// measurement. That holds whether or not the collector has ever worked, so one that is not known spares the metrics of
+// those that are, unless they have its name.
 func Disowns(sign string, label func(name string) string, value float64, metric string) bool {
 	for _, c := range Known {
 		if c.Metric == sign && isSlurms(sign) && c.Kind != errorCount && !c.works(value, 0, "", nil) {
-			return isSlurms(metric) && slurmFailure(label(c.by), slurmsOwn).Covers(metric)
+			spared := slurmsOwn
+			if !strings.Contains(metric, label(c.by)) {
+				spared += "|" + slurmPrefix + "(" + strings.Join(slices.Sorted(maps.Values(slurmMetrics)), "|") + ")"
+			}
+			return slurmFailure(label(c.by), spared).Covers(metric)
 		}
 	}
 	return false

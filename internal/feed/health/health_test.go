@@ -125,3 +125,15 @@ func TestOnlyTheFileSystemThatHasFailedIsUnknown(t *testing.T) {
 		t.Errorf("the record has %.200q", slices.Sorted(maps.Keys(record.Collectors)))
 	}
 }
+
+func TestACollectorThatIsNotKnownSparesThePlainStreamsOfKnownOnes(t *testing.T) {
+	for collector, want := range map[string][3]bool{
+		"energy": {false, false, true}, "jobs": {false, true, true}, "cpus": {true, false, false}, "": {true, true, true},
+	} {
+		for i, metric := range []string{"slurm_cpus_total", "slurm_jobs_running", "slurm_watts"} {
+			if got := Disowns("slurm_exporter_collector_success", func(string) string { return collector }, 0, metric); got != want[i] {
+				t.Errorf("whether %q disowns %s is %v", collector, metric, got)
+			}
+		}
+	}
+}
