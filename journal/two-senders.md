@@ -34,6 +34,12 @@ an end never moves, so the earlier term kept its tail. That part now becomes a p
 
 `lacuna copy` has no connections to go by, and stops.
 
+## Without an up
+
+Under `--whole-after`, a pair without `up` at one address is one target, and its copies are series that differ in a label. At equal times they gave a complete 16 for 8.
+Such a scrape now waits if that label is named like a pair's, or is an external label of a sender that the relay reads. Any other label is open.
+Connections could show it, but a script that sends each series on a new connection would then never count. We did not build that.
+
 ## Several sites
 
 A sender's own label `site` has the same shape: other sites, or only names of rooms. Refusing its requests would stop the whole site, and a sender drops what it has held for two hours. Holding the machines back in the spool would miss those that are declared already.

@@ -13,7 +13,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/sender"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // Two targets of one job and instance may be one sender's probes, which add up. Or they may be two senders' copies of one
@@ -183,7 +185,7 @@ func (a *assembly) withholds(v *view, rule *Rule, samples []gathered) bool {
 		return false
 	}
 	double := a.doubleOf(v, rule.As[len(v.outlet.name):])
-	if !a.doubtsSite(v, samples) && double == nil {
+	if !a.doubtsSite(v, samples) && double == nil && !a.mayHaveCopies(v, samples) {
 		return false
 	}
 	a.stuck = true
@@ -193,6 +195,41 @@ func (a *assembly) withholds(v *view, rule *Rule, samples []gathered) bool {
 			"machine", v.machine, "target", v.identity, "other", double.identity)
 	}
 	return true
+}
+
+// mayHaveCopies tells whether a scrape without an up has two series that differ only in labels which may be their senders'.
+func (a *assembly) mayHaveCopies(v *view, samples []gathered) bool {
+	if !v.implied {
+		return false
+	}
+	seen := map[scrape.Series]map[string]string{}
+	for _, s := range samples {
+		marks := map[string]string{}
+		own := slices.DeleteFunc(labelsOf(s.series), func(l scrape.Label) bool {
+			if a.mayMarkSender(l.Name) {
+				marks[l.Name] = l.Value
+			}
+			return marks[l.Name] != ""
+		})
+		if len(marks) == 0 || len(s.names) == 0 {
+			continue
+		}
+		series, _ := scrape.NewSeries(s.series.Metric(), own...) // it has only lost labels
+		if other := seen[series]; other != nil {
+			a.warn("double", "scrapes wait in the spool, and their time is unknown: "+doubleAdvice(marks, other), "machine", v.machine, "series", s.series.Metric())
+			return true
+		}
+		seen[series] = marks
+	}
+	return false
+}
+
+// mayMarkSender tells whether a label is named like a pair's, or is an external label of a sender.
+func (r *Relay) mayMarkSender(name string) bool {
+	isExternal := func(s *sender.Reader) bool {
+		return s.Latest() != nil && slices.Contains(s.Latest().ExternalLabels, name)
+	}
+	return !slices.Contains(r.DistinctLabels, name) && (r.isReplicaLabel(name) || slices.ContainsFunc(r.Senders, isExternal))
 }
 
 // doubleAdvice names the two mends for targets that may be copies of each other.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
@@ -37,6 +36,16 @@ func (s selector) sendPair(from, to int, lag int64) {
 		s.sendOn(0, s.scrape(s.at(slot), `monitor="a"`, "jobs 8")...)
 		s.sendOn(1, s.scrape(s.at(slot)+lag, `monitor="b"`, "jobs 8")...)
 	}
+}
+
+// sendUplessPair has two senders give 8 jobs at the same times, and no up. They differ in some label.
+func (s selector) sendUplessPair(label string) {
+	for slot := range 6 {
+		s.sendOn(0, s.samples(s.at(slot), label+`="a"`, "jobs 8")...)
+		s.sendOn(1, s.samples(s.at(slot), label+`="b"`, "jobs 8")...)
+		s.pass(interval * time.Millisecond)
+	}
+	s.pass(time.Minute)
 }
 
 // expectTotal checks the bounds of a metric's total between two scrapes. It is exact if they are equal, and else incomplete.
@@ -148,6 +157,25 @@ var storiesOfDoubles = map[string]func(selector){
 		}
 		s.expectTotal("jobs", 1, 2, 8, 8)
 	},
+	"a pair without an up waits until its label is named": func(s selector) {
+		s.with("jobs,min=0")
+		s.trustDelivery()
+		s.sendUplessPair("replica")
+		s.expect("target/node", "-", "-", "-")
+		s.awaitHole("target/node", 2)
+		s.also(func(cfg *Config) { cfg.ReplicaLabels = []string{"replica"} })
+		s.pass(2 * time.Minute)
+		s.expectTotal("jobs", 2, 3, 8, 8)
+	},
+	"so does one that differs in an external label": func(s selector) {
+		s.withSender(func(l *listingSender) { l.external = "monitor: a" })
+		s.trustDelivery()
+		s.sendUplessPair("monitor")
+		s.expect("target/node", "-", "-", "-")
+		s.also(func(cfg *Config) { cfg.DistinctLabels = []string{"monitor"} })
+		s.pass(2 * time.Minute)
+		s.expectTotal("jobs", 2, 3, 16, 16)
+	},
 	"a sum waits for the same proof": func(s selector) {
 		s.dir = s.t.TempDir()
 		s.restart("sum(jobs)")
@@ -200,13 +228,8 @@ func TestOpenAPairBehindAnotherPrometheusCountsTwice(t *testing.T) {
 func TestOpenAPairWithoutAnUpCountsTwice(t *testing.T) {
 	t.Parallel()
 	s := newSelector(t, nodetest.Start(t, 3), "upless", "jobs")
-	s.also(func(cfg *Config) { cfg.WholeAfter = 6 * client.Second })
-	for slot := range 6 {
-		s.sendOn(0, s.samples(s.at(slot), `monitor="a"`, "jobs 8")...)
-		s.sendOn(1, s.samples(s.at(slot), `monitor="b"`, "jobs 8")...)
-		s.pass(interval * time.Millisecond)
-	}
-	s.pass(time.Minute)
+	s.trustDelivery()
+	s.sendUplessPair("monitor")
 	s.Drained()
 	var found error
 	if s.total("jobs", 2, 3).Series[0].Lower[0] > 8 {
