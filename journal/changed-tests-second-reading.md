@@ -34,3 +34,4 @@ A test that is changed must stay as strict as it was. Each change below was read
 | seed | verdict |
 |---|---|
 | 940063 | Agreed, by reading. The relay gets a label and is stopped at one instant, before it has opened its spool. It leaves what a relay leaves that was only stopped, but `setFlag` has dated the label already |
+| `fill-quota`, then `lose-spool` | Agreed, by reading. The operator runs `vouch --refused-at`, which says that totals need none of the refused readings. The world excuses only their labels |

@@ -14,4 +14,6 @@ To tell them apart by their rhythm fails, since panels refresh as regularly. Nod
 
 **What ends it.** Any sign: a comparison in the expression, a `step`, the header `FromAlert`, or the address `/certain` or `/possible`. vmalert and Grafana's alerts give one unasked.
 
-**Shown by** `TestOpenAnEvaluatorThatGivesNoSignPassesOverALateBreach`. It has had no second reader yet.
+**Shown by** `TestOpenAnEvaluatorThatGivesNoSignPassesOverALateBreach`.
+
+**A second reader** agrees. The request is the same, and the answers that the two need differ. Each answer that the script gets is true of the instant that it names.
