@@ -22,10 +22,11 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | question | start with | then |
 |---|---|---|
 | How does the archive know that a reading is missing? | [the model](model.md) | [data that comes without sequence numbers](unnumbered-data.md) |
-| Which wrong answers have no fix? | [two truths, one input](two-truths.md) | [what was fixed in expressions, rules and waits](answers-that-stand.md) |
+| Which wrong answers have no fix? | [two truths, one input](two-truths.md) | [an argument for each, with its second reading](two-truths); [what was fixed in expressions, rules and waits](answers-that-stand.md) |
 | When does silence mean that a machine was off? | [a pause must be true](true-pauses.md) | [after a hold is shortened](shortened-holds.md); [the first release's agent](first-agents-pauses.md) |
 | What happens where the archive cannot know? | [being told, in place of guessing](being-told.md) | [readings that wait](waiting-readings.md); [the conditions that remain](last-wrong-totals.md) |
 | How is a false reading taken back? | [one list of corrections](corrections.md) | [one view that applies them](view.md); [voids and replacements](voids.md); [testing them, and nights](voids-and-nights-tested.md) |
+| What if a machine is described late? | [a named correction](late-descriptions.md) | [a site's own past](a-sites-own-past.md) |
 | What bounds a hole once a value has broken its limit? | [broken limits](broken-limits.md) | |
 | Why does every node give the same digits? | [exact sums](exact-sums.md) | [trying to break them](exact-sums-checked.md) |
 | Can rounding decide a comparison? | [it never does](rulings-and-rounding.md) | [what is certain stays certain](lasting-rulings.md); [bounds that never widen](widest-bounds.md) |
@@ -38,7 +39,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | Where is the list of machines kept? | [the inventory](inventory.md) | [machine ids](machine-ids.md) |
 | How does a machine change its labels, site or period? | [terms](terms.md) | |
 | What if the nodes' clocks are wrong? | [time that has really passed](clocks.md) | [time that was answered must not come again](time-that-was-shown.md) |
-| What if a producer's clock is? | [a clock that was ahead](producer-clocks.md) | |
+| What if a producer's clock is? | [a witness for the archive's time](witnessed-time.md) | [a clock that was ahead](producer-clocks.md) |
 | What if two machines have one name? | [shared names](shared-names.md) | [a new agent under a known name](stand-ins.md); [a copy of a whole virtual machine](identical-copies.md) |
 
 ## Getting readings in
@@ -49,9 +50,11 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | How is it encoded? | [a binary encoding](binary-encoding.md) | [parsing JSON](json-parsing.md) |
 | How does a client number and deliver readings? | [the producer](producer.md) | [leaving a frozen node](client-failover.md) |
 | Where do readings wait while a link is down? | [the spool](spool.md) | [its log](spool-log.md); [testing it](testing-spools.md); [what it remembers](spool-remembers.md); [what it has seen](seen-and-declared.md) |
-| Under which labels does a relayed sample count? | [passed labels](passed-labels.md) | |
+| Under which labels does a relayed sample count? | [passed labels](passed-labels.md) | [a series' own value](own-labels.md) |
+| What if two senders have one target? | [the second is a hole](two-senders.md) | [reading a sender](reading-a-sender.md) |
+| How does a sample count that its term has no place for? | [substitutes](substitutes.md) | |
 | How does the relay know that a sum of series is whole? | [sums that are told](told-sums.md) | [what broke in them](sums-tested.md); [sums without a count](untold-sums.md). Earlier: [which series feeds a source](relay-series.md) |
-| How does an import know a file's zone and columns? | [proof, or a flag](imports-by-proof.md) | |
+| How does an import know a file's zone and columns? | [it asks](importer-asks.md) | Earlier: [proof, or a flag](imports-by-proof.md) |
 | How is history copied from a Prometheus? | [moving in](moving-in.md) | [trying it beside real relays](moving-in-tested.md); [covering all of the past](the-past-is-covered.md); [targets that fit their series](targets-fit-their-series.md) |
 | How are jobs counted in Slurm and HTCondor? | [the commands](batch-commands.md) | |
 
@@ -61,6 +64,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 |---|---|---|
 | How can series come and go, and answers still be complete? | [a scrape is one fact](series-storage.md) | [how a target is declared](targets-are-streams.md) |
 | How does a scrape reach the archive? | [gathering it from remote write](gathering-scrapes.md) | [scrapes in the spool](spooling-scrapes.md), [one record and one clock](one-record-one-clock.md) |
+| What if an exporter's collector fails? | [a hole in one collector](failed-collectors.md) | [samples between scrapes](samples-between-scrapes.md) |
 | Where do its samples lie? | [in the head and the files](series-files.md) | |
 | How are series asked about? | [a group is a sum of rows](series-questions.md) | [making them lighter](lighter-series.md); [in PromQL](series-expressions.md); [testing that](series-expressions-tested.md); [their speed in wide federations](wide-federations.md) |
 | Do the parts work together? | [series in use](series-in-use.md) | [in the seeded world](series-in-the-world.md); [repeated steps, and metrics before their term](repeats-and-uncounted-metrics.md); [checking those tails](uncounted-tails-checked.md) |
@@ -71,6 +75,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 |---|---|---|
 | Why has a shard no leader? | [replication without one](no-leader.md) | [conflicting writes on slow disks](rivals-on-slow-disks.md) |
 | How does a node know that its disk is no old snapshot? | [markers and receipts](old-disks.md) | [trying to break them](old-disks-tested.md); [copies of a whole cluster](copies.md) |
+| And that its process or its files were put back? | [stamps and marks](old-folders-and-processes.md) | |
 | Can a node start while a peer is dead? | [restarting beside one](dead-peer.md) | [with two sound replicas](sponsors.md); [with two that cannot read a file](two-unreadable-replicas.md) |
 | How does Raft bear a lost or damaged disk? | [a voter on an old or empty one](raft-recovery.md) | [damage to its file](raft-damage.md) |
 | What if a node is slow, but not dead? | [a sick node](sick-node.md) | |
@@ -85,6 +90,8 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | Why is a backup no copy of the files? | [backups through the API](backup.md) | [resets travel in them](resets-in-backups.md) |
 | How does a night cost only what has changed? | [the difference of its holes](nightly-backups.md) | |
 | When may a backup be deleted? | [only on proof](deleting-on-proof.md) | [restores that leave nothing out](restores-that-leave-nothing-out.md) |
+| What does a damaged object cost? | [that object](damaged-nights.md) | |
+| Can one history count under two names? | [one yields](two-names-of-one-history.md) | |
 | What stops a restore into the wrong cluster? | [the options](wrong-cluster.md) | |
 | What do agents do until a lost cluster is restored? | [they wait](waiting-for-a-restore.md) | [testing restores and waits](restores-tested.md) |
 | What of the readings since the last backup? | [producers send them again](kept-facts.md) | [where a later term has taken their time](kept-facts-under-a-later-term.md) |
@@ -133,12 +140,14 @@ A storm is the backlog of many sites that reconnect at once.
 |---|---|---|
 | How do bounds fit into Prometheus's API? | [companion series](prometheus-api.md) | [rules and panels that know nothing of bounds](one-line-for-each-series.md) |
 | What does PromQL mean when data is missing? | [expressions with bounds](bounded-expressions.md) | [levels](asking-levels.md); [a subquery's resolution](default-resolution.md) |
+| How do Prometheus's rules meet `site` and `machine`? | [added labels](added-labels.md) | [counting absent scrapes once](counting-scrapes-once.md) |
 | Why not Prometheus's label matchers? | [our own](matchers.md) | |
 | What does a monthly report need? | [availability](availability.md) | [calendar steps](calendar.md) |
 | Why does the node draw the charts? | [the web page](web-page.md) | |
 | Who may do what? | [credentials in one step](credentials.md) | [sites that run themselves](site-tokens.md); [changing the CA](changing-the-ca.md); [a key for each node](node-keys.md) |
 | How is the manual laid out? | [by task](manual-by-task.md) | [a first reading](a-first-reading.md) |
 | How is the code laid out? | [folders by role](layout.md) | |
+| What did each release change? | [the first five](earlier-releases.md) | |
 
 ## Testing
 
@@ -149,8 +158,8 @@ A storm is the backlog of many sites that reconnect at once.
 | Is the manual true? | [its procedures as tests](procedures-as-tests.md) | [its caveats, against the promises](promises-audited.md) |
 | What bugs were found, and how were they mended? | [their causes](bug-causes.md) | the mending, in order: [first](mending-the-second-version.md), [second](mending-the-rest.md), [third](mending-what-was-left.md), [last](mending-the-last.md); [what the fixes cost](cost-of-the-fixes.md) |
 | What can kill, stall or enter a node? | [series are weighed](weighed-series.md) | [keys, clocks, overloads and unexplained failures](guarding-the-nodes.md), [the stops that stay](stops-that-stay.md) |
-| Who checks a fix? | [a review of the testers' own](mends-reviewed.md) | [changed tests](second-readings.md); [answers before and after the speed work](speed-work-compared.md); [holds, time and imports](checking-holds-time-and-imports.md); [the last known losses](testing-known-losses.md) |
-| How do the checks stay quick and steady? | [15 minutes on two cores](ci.md) | [tests that failed by chance](tests-that-fail-by-chance.md) |
+| Who checks a fix? | [a review of the testers' own](mends-reviewed.md) | [changed tests](second-readings.md), and [later ones](changed-tests-second-reading.md); [answers before and after the speed work](speed-work-compared.md); [holds, time and imports](checking-holds-time-and-imports.md); [the last known losses](testing-known-losses.md) |
+| How do the checks stay quick and steady? | [quick tests, and no silent skips](quick-tests.md) | [15 minutes on two cores](ci.md); [tests that failed by chance](tests-that-fail-by-chance.md) |
 
 ## Measuring
 
@@ -158,7 +167,7 @@ The headline is the benchmark of the main job: questions during a storm, while a
 
 | question | start with | then |
 |---|---|---|
-| What is measured, and how? | [the main job](main-job.md) | [the method](measuring.md); [the headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md) |
+| What is measured, and how? | [the main job](main-job.md) | [the method](measuring.md); [the headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md); [rules, dashboards, relays and terms](wider-benchmark.md) |
 | How fast was each version on one host? | [today](headline-at-last.md); [with mapped files, three times](headline-three-times.md); [format 3 at first](headline-in-place.md) | before it: [the baseline](baseline.md); [the first version](first-version.md); [the second](second-version.md) |
 | What was last measured on an earlier version? | [the earlier figures](earlier-figures.md) | |
 | And on separate machines? | [the latest](six-machines-again.md); [format 3 at first](separate-machines.md) | before it: [six machines](six-machines.md); [full size, and 980 hosts](full-size.md) |
