@@ -17,7 +17,7 @@ const (
 type Substitute struct {
 	// For names the stream or the target in whose place it counts.
 	For string
-	// Streams are those whose metrics a target had taken over when it was scraped.
+	// Streams names the streams whose metrics a target had taken over when it was scraped.
 	Streams []string
 }
 

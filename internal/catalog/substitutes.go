@@ -146,7 +146,8 @@ func (s *Catalog) countSubstitutes(machine string, voids []Correction, byMetric 
 // A stream that had yet to get a term has no holes of its own to show there.
 func (s *Catalog) addTailsOf(whole part, taken []model.Span, voids []Correction, byMetric map[uint32][]part) {
 	sub, _ := s.substituteIn(new(whole.Stream))
-	if whole.Stream = s.asCounted(sub); whole.Metric == sub.Metric {
+	whole.Stream = s.asCounted(sub)
+	if whole.Metric == sub.Metric {
 		return
 	}
 	var held, given []model.Span

@@ -42,7 +42,7 @@ type Agent struct {
 
 	// states holds what the agent remembers of each collector.
 	states []state
-	// troubles has that of each exporter.
+	// troubles has the trouble of each exporter.
 	troubles []trouble
 	// waiting is set while the clock is behind the last reading.
 	waiting bool

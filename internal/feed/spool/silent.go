@@ -33,7 +33,8 @@ func (s *Spool) Select(rules map[string][]client.Rule) {
 			since[flag] = s.openedAt()
 		}
 	}
-	if s.selected = rules; !maps.Equal(since, s.state.Selected) {
+	s.selected = rules
+	if !maps.Equal(since, s.state.Selected) {
 		s.state.Selected = since
 		s.keptTrouble(s.commit(nil, nil))
 	}
@@ -46,7 +47,7 @@ type silence struct {
 	last, next int64
 }
 
-// silences returns those of the machines that are overdue, and tells whether others may still turn out to be.
+// silences returns the silences of the machines that are overdue, and tells whether others may still turn out to be.
 func (s *Spool) silences() (silent map[string]*silence, mayGrow bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -87,7 +88,8 @@ func (s *Spool) watchSilences(ctx context.Context, archive *client.Client) error
 			}
 		}
 		s.mu.Unlock()
-		if before = silent; len(silent) == 0 && !mayGrow {
+		before = silent
+		if len(silent) == 0 && !mayGrow {
 			return nil
 		}
 		if err := s.tendSilences(ctx, archive, silent); err != nil && ctx.Err() == nil {

@@ -273,7 +273,8 @@ func (s *Spool) register(source *Source) {
 	if source.successor != 0 {
 		return
 	}
-	if s.byName[source.name()] = source; source.isSubstitute() {
+	s.byName[source.name()] = source
+	if source.isSubstitute() {
 		s.substitutes[source] = true
 	}
 	if source.Machine != source.local && !source.double {

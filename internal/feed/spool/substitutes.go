@@ -42,7 +42,8 @@ func (s *Spool) substitute(source *Source, e entry) (_ entry, ok bool) {
 	if moved.epoch < s.horizon || slices.ContainsFunc(source.claims, e.follows) {
 		moved.epoch, moved.seq = slot, 1
 	}
-	if moved.source, moved.attempt, moved.hold = sub.id, inRun, sub.Interval; e.scrape != nil {
+	moved.source, moved.attempt, moved.hold = sub.id, inRun, sub.Interval
+	if e.scrape != nil {
 		moved.scrape = sub.pack(sub.target, e.scrape.unpack())
 	}
 	// Its Epoch is its first slot with a reading, so that no earlier term needs it.
@@ -91,7 +92,7 @@ func (s *Spool) wasUnwanted(stream name, t int64) bool {
 	})
 }
 
-// substitutesOf returns those of a source.
+// substitutesOf returns the substitutes of a source.
 func (s *Spool) substitutesOf(source *Source) (all []*Source) {
 	for sub := range s.substitutes {
 		if named, _ := wire.ParseSubstitute(sub.Metric); sub.local == source.local && named.For == source.Metric {
@@ -105,7 +106,8 @@ func (s *Spool) substitutesOf(source *Source) (all []*Source) {
 func (s *Spool) retractSubstitutes(source *Source, wrong ...model.Span) {
 	for _, sub := range s.substitutesOf(source) {
 		for _, span := range wrong {
-			if span = span.Intersect(model.Span{From: sub.Epoch, To: sub.Next}); !span.Empty() {
+			span = span.Intersect(model.Span{From: sub.Epoch, To: sub.Next})
+			if !span.Empty() {
 				s.retract(sub, span)
 				s.unsaved[sub] = true
 			}
@@ -149,7 +151,8 @@ func (s *Spool) keepTakingIn(ctx context.Context, archive *client.Client) error 
 			}
 		}
 		s.mu.Unlock()
-		if pause = min(2*pause, mostTakeInPause); len(machines) == 0 {
+		pause = min(2*pause, mostTakeInPause)
+		if len(machines) == 0 {
 			pause = leastTakeInPause
 			continue
 		}

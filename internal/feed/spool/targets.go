@@ -179,7 +179,8 @@ func (s *Spool) refit(source *Source, e entry) []entry {
 	moved, isMoved := s.substitute(source, e)
 	if !taken.countsIn(declared) {
 		s.noteDropped(source, e)
-		if s.unsaved[source] = true; isMoved {
+		s.unsaved[source] = true
+		if isMoved {
 			return []entry{moved}
 		}
 		return s.setAside(source, e.time, taken.Labels, samples)
