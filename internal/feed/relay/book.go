@@ -149,7 +149,8 @@ func (f *feed) enter() (fresh []entry, all []news) {
 	f.resolveSenders()
 	for sender, newest := range b.newestBySender() {
 		for i := 0; i < len(b.series) && newest != before[sender]; i++ { // some have now been silent for long enough
-			if last := b.series[i].history.last(); before[sender]-last <= f.endsAfter() && newest-last > f.endsAfter() {
+			last := b.series[i].history.last()
+			if since := f.silentSince(last); before[sender]-since <= f.endsAfter() && newest-since > f.endsAfter() {
 				f.reopen(last-f.interval, model.Forever)
 			}
 		}

@@ -138,6 +138,18 @@ func (j *judge) mayHaveLostParts(s *series, t int64) bool {
 	return t < until && s.history[0].first < until+j.interval
 }
 
+// missedUntil returns the time up to which a lost spool may have had samples of the series that a book knows.
+// It is zero unless the book is older than its spool, which is then a copy or damaged.
+func (f *feed) missedUntil() int64 {
+	if f.book.opened >= f.enrolment.made || f.WholeBefore >= f.doubtsUntil() {
+		return 0
+	}
+	return f.doubtsUntil()
+}
+
+// silentSince returns from when a series is known to be silent, given the time of its last sample here.
+func (f *feed) silentSince(last int64) int64 { return max(last, f.missedUntil()) }
+
 // untilAllHaveBegun lasts while a series could still begin that puts a scrape in doubt. The parts of a sum that waits
 // can be stored after a mend, and those of one that was retracted cannot. Later scrapes wait too, to stay in order.
 func (j *judge) untilAllHaveBegun(s *addition) *obstacle {

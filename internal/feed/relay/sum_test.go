@@ -471,6 +471,20 @@ var storiesOfSums = map[string]func(*site){
 		s.follow(mend(), "--whole-before 20")
 		s.expect("55555?")
 	},
+	"it takes no series for ended that was silent only to itself": func(s *site) {
+		s.rollBackWithinASum()
+		s.send(s.series(7, "555", a), s.series(8, "33", b))
+		s.wait(3 * time.Minute)
+		s.expectHole("88??????88?")
+	},
+	"nor one that never comes back, until it is told that no part was lost": func(s *site) {
+		mend := s.rollBackWithinASum()
+		s.send(s.series(7, "5555", a))
+		s.wait(3 * time.Minute)
+		s.expectHole("88??????555?")
+		s.follow(mend(), "--whole-before 20")
+		s.expect("88?????5555?")
+	},
 	"a new spool takes no part before it has reached the archive": func(s *site) {
 		s.link.Down.Store(true)
 		s.listen(sumRule)
@@ -603,4 +617,21 @@ var storiesOfTwins = map[string]func(*site){
 		s.expectHole("555??")
 		s.expectRetracted(" xx")
 	},
+}
+
+// rollBackWithinASum puts the relay on a copy of its spool from slot 2. The lost spool had the part of b for slot 7.
+func (s *site) rollBackWithinASum() (mend func() string) {
+	const rule = sumRule + ",ends_after=1m"
+	s.ahead = time.Until(time.UnixMilli(*s.at(1)))
+	mend, copied := s.listen(rule), s.t.TempDir()
+	s.send(s.series(0, "55", a), s.series(0, "33", b))
+	s.expectHole("88?")
+	s.Stop()
+	s.must(os.CopyFS(copied, os.DirFS(s.dir)))
+	s.start()
+	s.ahead = time.Until(time.UnixMilli(*s.at(7))) - 10*time.Second // the sender's clock is ahead
+	s.send(s.series(7, "3", b))
+	s.dir = copied
+	s.restart(rule)
+	return mend
 }

@@ -148,7 +148,7 @@ func (j *judge) isAround(s *series, t int64) bool {
 	if next != nil && next.state == ended && next.first <= t+j.markerSlack() && at.last < t {
 		return false
 	}
-	return t <= at.last || cmp.Or(s.history.nextAlive(t), j.book.newest)-at.last <= j.endsAfter()
+	return t <= at.last || cmp.Or(s.history.nextAlive(t), j.book.newest)-j.silentSince(at.last) <= j.endsAfter()
 }
 
 // needsBook tells whether a delivery for a source of one series has a label that may or may not mark a twin, or another site.

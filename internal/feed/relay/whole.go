@@ -273,10 +273,13 @@ func (j *judge) missing(w *series, at *run, s *addition) *obstacle {
 }
 
 // objectionOfSilence is that of a series of which nothing is known since some time, unless the rule says that it has ended.
-// Silence counts only for as long as the scrape's own sender has gone on.
+// Silence counts only for as long as the scrape's own sender has gone on, and never in time that the spool has missed.
 func (j *judge) objectionOfSilence(w *series, s *addition, since int64, kind obstacleKind) *obstacle {
 	back := w.history.nextAlive(since)
+	since = j.silentSince(since)
 	switch {
+	case j.rule.EndsAfter != 0 && s.time < j.missedUntil() && j.mayBeShared(s.time):
+		return &obstacle{kind: spoolLost, series: w}
 	case back != 0 && back-since <= j.endsAfter() && kind == seriesSilent:
 		return &obstacle{kind: partMissing, series: w}
 	case cmp.Or(back, j.newestOf[s.sender])-since <= j.endsAfter():
