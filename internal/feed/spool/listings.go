@@ -112,6 +112,7 @@ func (s *Spool) noteSetback() {
 	s.state.Setbacks, s.state.Refused.Sum = s.state.Setbacks+1, 0
 	s.reviewed, s.mayRefill, s.tellRefusedAt = false, true, time.Time{}
 	s.doubtArchive()
+	s.doubtTakeIns()
 }
 
 // keepReviewing reviews all the sources that have been declared, at the start and after each sign of a loss, until ctx ends.
