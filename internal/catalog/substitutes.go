@@ -316,7 +316,7 @@ type Stored struct {
 }
 
 // PlanTakeIn returns the entries that take in the substitutes of a term, from a time on. Each counts from a reading up to its
-// next hole, wherever the rivals that yield have holes. So no stored reading ceases to count.
+// next hole, wherever the rivals that yield have holes, or a pause that is cut. So no stored reading ceases to count.
 func (s *Catalog) PlanTakeIn(m *Machine, from int64, read func(metric string, in model.Span) (Stored, error)) (entries []wire.Correction, _ error) {
 	for i := range m.Streams {
 		sub, is := s.substituteIn(&m.Streams[i])
@@ -347,6 +347,7 @@ func (s *Catalog) freeTimeOf(sub substitute, machine string, span model.Span, re
 		return nil, err
 	}
 	span = model.Span{From: model.Floor(slices.Min(own.Times), sub.Period), To: slices.Max(own.Times) + sub.Period + sub.Reach()}.Intersect(span)
+	taken := takenIn(s.Corrections(machine), s.MetricName(sub.Metric))
 	barred := slices.Concat(own.Holes, own.Retracted, s.copiedTimeOf(sub, machine))
 	for _, m := range s.Terms(machine) {
 		for i := range m.Streams {
@@ -359,7 +360,8 @@ func (s *Catalog) freeTimeOf(sub substitute, machine string, span model.Span, re
 			if err != nil {
 				return nil, err
 			}
-			barred = append(barred, model.Subtract([]model.Span{shared}, model.Union(theirs.Holes, math.MaxInt))...)
+			open := slices.Concat(theirs.Holes, cutOffBy(taken, rival, theirs))
+			barred = append(barred, model.Subtract([]model.Span{shared}, model.Union(open, math.MaxInt))...)
 		}
 	}
 	slices.Sort(own.Times)
@@ -373,6 +375,22 @@ func (s *Catalog) freeTimeOf(sub substitute, machine string, span model.Span, re
 		}
 	}
 	return free, nil
+}
+
+// cutOffBy returns the spans that are taken in and end in a pause of a rival, each up to the slot of the rival's next reading.
+// No reading is held over a cut, so the rival cannot answer for the rest of that pause.
+func cutOffBy(taken []model.Span, rival *Stream, theirs Stored) (spans []model.Span) {
+	times := slices.Sorted(slices.Values(theirs.Times))
+	for _, span := range taken {
+		next, _ := slices.BinarySearch(times, span.To)
+		if next == len(times) {
+			break
+		}
+		if slot := model.Floor(times[next], rival.Period); span.To < slot && slot <= span.To+rival.Reach() {
+			spans = append(spans, model.Span{From: span.From, To: slot})
+		}
+	}
+	return model.Subtract(model.Union(spans, math.MaxInt), model.Union(theirs.Retracted, math.MaxInt))
 }
 
 // copiedTimeOf returns the time in which a machine's history under another name has what a substitute would give.

@@ -152,3 +152,48 @@ func TestNoSubstituteIsTakenInWhereAHistoryUnderAnotherNameCounts(t *testing.T) 
 		t.Errorf("got %v, %v", entries, err)
 	}
 }
+
+func TestATakeInGoesOnToTheNextReadingOfARivalThatHasCaughtUp(t *testing.T) {
+	seconds := func(all ...int64) (times []int64) {
+		for _, second := range all {
+			times = append(times, voidingStart+1000*second)
+		}
+		return times
+	}
+	at := func(from, to int64) []model.Span {
+		return []model.Span{{From: voidingStart + 1000*from, To: voidingStart + 1000*to}}
+	}
+	own := Stored{Times: seconds(10, 12, 14, 16, 18, 20)}
+	for name, c := range map[string]struct {
+		rival Stored
+		want  []model.Span
+	}{
+		"a pause":            {own, at(10, 14)},
+		"no pause":           {Stored{Times: seconds(10, 12, 13, 14)}, nil},
+		"no next reading":    {Stored{Times: seconds(10, 12)}, nil},
+		"more than the hold": {Stored{Times: seconds(10, 12, 20)}, nil},
+		"a retracted pause":  {Stored{Times: own.Times, Retracted: at(13, 14)}, nil},
+	} {
+		v, substitutes := substituted(t)
+		v.takeIn(substitutes[0], 10, 13)
+		plan := func() (spans []model.Span) {
+			entries, err := v.PlanTakeIn(v.Machine("m"), 0, func(metric string, _ model.Span) (Stored, error) {
+				return map[string]Stored{substitutes[0]: own, "target/x": c.rival}[metric], nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, entry := range entries {
+				spans = append(spans, model.Span{From: entry.From, To: entry.To})
+			}
+			v.take(wire.Correcting(entries))
+			return spans
+		}
+		if got := plan(); !slices.Equal(got, c.want) {
+			t.Errorf("%s: it takes in %v, want %v", name, got, c.want)
+		}
+		if again := plan(); again != nil {
+			t.Errorf("%s: it then takes in %v", name, again)
+		}
+	}
+}
