@@ -14,7 +14,7 @@ import (
 // Where a [wire.Substitute] is taken in, it and each other source of its machine that could give the same metric are rivals, and
 // one of the two yields that metric. So whatever is declared or restored later, nothing counts twice. See journal/substitutes.md.
 
-// substitute is one, in one term.
+// substitute is such a source, in one term.
 type substitute struct {
 	wire.Substitute
 	*Stream
@@ -111,7 +111,7 @@ func (s *Catalog) isAtTakeIn(source *Source) bool {
 	})
 }
 
-// countSubstitutes adds those that are taken in to the parts of a machine. The substitutes of streams come last, and so have the last word.
+// countSubstitutes adds the substitutes that are taken in to the parts of a machine. The substitutes of streams come last, and so have the last word.
 func (s *Catalog) countSubstitutes(machine string, voids []Correction, byMetric map[uint32][]part) {
 	list := s.Corrections(machine)
 	var names []string
@@ -205,7 +205,8 @@ func (s *Catalog) piecesOf(sub substitute, machine string, taken []model.Span, v
 // countPiece has one piece of a substitute count, and settles each rivalry in it.
 func (s *Catalog) countPiece(sub substitute, whole part, span model.Span, byMetric map[uint32][]part) {
 	stored := whole.Metric
-	if whole.Stream = s.asCounted(sub); sub.Target == nil && whole.Metric == stored {
+	whole.Stream = s.asCounted(sub)
+	if sub.Target == nil && whole.Metric == stored {
 		return
 	}
 	piece := whole.around(span)[1][0]
@@ -229,7 +230,8 @@ func (s *Catalog) countPiece(sub substitute, whole part, span model.Span, byMetr
 				parts = append(parts, p)
 			case metric == stored || rivalry == rivalYields:
 				cut := p.around(span)
-				if parts = slices.Concat(parts, cut[0], cut[2]); rivalry == rivalYields && p.Target != nil && !piece.covers(p.Target) {
+				parts = slices.Concat(parts, cut[0], cut[2])
+				if rivalry == rivalYields && p.Target != nil && !piece.covers(p.Target) {
 					cut[1][0].Target = p.Target.yielding(sub.For, &piece.Stream)
 					parts = append(parts, cut[1]...)
 				}
@@ -272,12 +274,14 @@ func (s *Stream) covers(other *Target) bool { return s.Target != nil && s.Target
 // around cuts a part into what lies before a span, within it, and after it. No reading is held over a cut.
 func (p *part) around(span model.Span) (cut [3][]part) {
 	for i, side := range [...]model.Span{{To: span.From}, span, {From: span.To, To: model.Forever}} {
-		if side = side.Intersect(p.life()); side.Empty() {
+		side = side.Intersect(p.life())
+		if side.Empty() {
 			continue
 		}
 		cut[i] = p.within([]model.Span{side})
 		own := &cut[i][0]
-		if own.isPart, own.Carried = true, own.Carried || side.From > p.Start; i < 2 {
+		own.isPart, own.Carried = true, own.Carried || side.From > p.Start
+		if i < 2 {
 			own.Resumes = side.To
 		}
 	}
@@ -370,7 +374,8 @@ func (s *Catalog) freeTimeOf(sub substitute, machine string, span model.Span, re
 		if first == len(own.Times) {
 			break
 		}
-		if stretch = (model.Span{From: model.Floor(own.Times[first], sub.Period), To: model.Floor(stretch.To, sub.Period)}); !stretch.Empty() {
+		stretch = model.Span{From: model.Floor(own.Times[first], sub.Period), To: model.Floor(stretch.To, sub.Period)}
+		if !stretch.Empty() {
 			free = append(free, stretch)
 		}
 	}
