@@ -36,8 +36,9 @@ def check():
         stop(agent)
     old.down()
     agents(new)
-    began = now() // SECOND * SECOND + 3 * SECOND
-    time.sleep(max(10 * SECOND, t + 23 * SECOND - began) / SECOND)
+    until("the agents' return", lambda: all(open(path("agent-%s.log" % name(case))).read().count("taking readings") >= 2 for case in CASES))
+    began = now() // SECOND * SECOND + 5 * SECOND  # beyond the longest hold of the readings that the stopped agents missed
+    time.sleep((max(began + 7 * SECOND, t + 21 * SECOND) - now()) / SECOND)
     early, mend = new.machines(), "--no-restore-of" in new.cli("status").stdout
     if early or not mend:
         return False, "expected agents that wait, and the mend; got %d terms, and %s" % (len(early), "the mend" if mend else "no mend")
