@@ -28,6 +28,8 @@ A test that is changed must stay as strict as it was. Each change below was read
 | bfac415e | The test of a repeated step sends both copies itself, under a lock | As strict, and it now fails if no step was repeated |
 | 1c3d2c2c | The oracle of PromQL leaves `exported_rack` out with `rack` | It follows the new rule, which a real Prometheus confirmed for seven expressions |
 | 93573bef | The world lets a relay open its spool before it is killed | It changes timing only at the instant of a start. No seed now kills a relay before that, which leaves nothing on the disk |
+| 161b660d | `lost-term-is-overtaken` runs no `machines admit` | Stricter. The same readings must count with no step by hand |
+| d8f7a842 | `planned-term-after-lost-cluster` waits for its agents, and asks from 5 s later | The assertions are the same. It no longer sees an agent's first seconds, in which readings that were truly missed still had their hold |
 
 ## Failures for which the world was blamed
 
