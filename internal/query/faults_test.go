@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -68,9 +69,11 @@ func TestPeerThatDiesAfterTheBarrierIsReplaced(t *testing.T) {
 	peer.revision.Add(^uint64(0))
 	peer.dying.Store(true)
 	shards, v, err := admit(t.Context(), asked.Service, asked.name, &request{Revision: asked.Durable(), Shards: []int{shard}})
-	if err != nil || shards[shard] == nil || !peer.dead.Load() {
+	if err != nil || shards[shard] == nil {
 		t.Fatalf("replyHead %+v, error %v", v, err)
 	}
+	// The sync with the third replica can end before the goroutine of the first has run.
+	waittest.Eventually(t, "the dying peer is asked", peer.dead.Load)
 }
 
 // A node whose disk hangs still wins barriers, since those need no write while replicas agree.
