@@ -137,29 +137,54 @@ func (s *Catalog) countSubstitutes(machine string, voids []Correction, byMetric 
 			}
 		}
 	}
+	withoutTails := maps.Clone(byMetric)
 	for _, whole := range ofStreams {
-		s.addTailsOf(whole, takenIn(list, s.MetricName(whole.Metric)), voids, byMetric)
+		s.addTailsOf(whole, s.breaksOf(whole, takenIn(list, s.MetricName(whole.Metric)), withoutTails), voids, byMetric)
 	}
 }
 
-// addTailsOf has the metric of a stream's substitute unknown for a hold after the time that is taken in, wherever nothing gives it.
+// breaksOf returns the time after each span in which a stream's substitute is taken in, up to the next source of its metric.
+// A break lasts at least a hold, and no longer if no source follows, as the stream was then dropped.
+func (s *Catalog) breaksOf(whole part, taken []model.Span, byMetric map[uint32][]part) (breaks []model.Span) {
+	sub, _ := s.substituteIn(&whole.Stream)
+	givers := s.partsLike(sub, byMetric)
+	slices.SortFunc(givers, func(a, b *part) int { return cmp.Compare(a.Start, b.Start) })
+	for _, span := range taken {
+		end := span.To + sub.Reach()
+		if next := slices.IndexFunc(givers, func(p *part) bool { return p.End > max(p.Start, span.To) }); next >= 0 {
+			end = max(end, model.Floor(givers[next].Start, sub.Period))
+		}
+		breaks = append(breaks, model.Span{From: span.To, To: end})
+	}
+	return breaks
+}
+
+// partsLike returns the parts that give the metric of a stream's substitute.
+func (s *Catalog) partsLike(sub substitute, byMetric map[uint32][]part) (like []*part) {
+	for metric, parts := range byMetric {
+		for i := range parts {
+			if sub.against(s.MetricName(metric), &parts[i].Stream) == rivalYields {
+				like = append(like, &parts[i])
+			}
+		}
+	}
+	return like
+}
+
+// addTailsOf has the metric of a stream's substitute unknown in the substitute's breaks, wherever nothing gives it.
 // A stream that had yet to get a term has no holes of its own to show there.
-func (s *Catalog) addTailsOf(whole part, taken []model.Span, voids []Correction, byMetric map[uint32][]part) {
+func (s *Catalog) addTailsOf(whole part, breaks []model.Span, voids []Correction, byMetric map[uint32][]part) {
 	sub, _ := s.substituteIn(new(whole.Stream))
 	whole.Stream = s.asCounted(sub)
 	if whole.Metric == sub.Metric {
 		return
 	}
 	var held, given []model.Span
-	for _, span := range taken {
-		held = append(held, unvoided(model.Span{From: span.To, To: span.To + sub.Reach()}.Intersect(sub.life()), voids, sub.For, sub.Period)...)
+	for _, span := range breaks {
+		held = append(held, unvoided(span.Intersect(sub.life()), voids, sub.For, sub.Period)...)
 	}
-	for metric, parts := range byMetric {
-		for i := range parts {
-			if p := &parts[i]; sub.against(s.MetricName(metric), &p.Stream) == rivalYields {
-				given = append(given, model.Span{From: model.Floor(p.Start, sub.Period), To: model.Ceil(min(p.HeldTo(), model.MaxTime), sub.Period)})
-			}
-		}
+	for _, p := range s.partsLike(sub, byMetric) {
+		given = append(given, model.Span{From: model.Floor(p.Start, sub.Period), To: model.Ceil(min(p.HeldTo(), model.MaxTime), sub.Period)})
 	}
 	for _, span := range model.Subtract(model.Union(held, math.MaxInt), model.Union(given, math.MaxInt)) {
 		if !span.Empty() {

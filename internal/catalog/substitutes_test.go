@@ -95,6 +95,46 @@ func TestAMetricThatOnlyASubstituteHasIsUnknownWhereThatBreaksOff(t *testing.T) 
 	}
 }
 
+func TestALongHoleInTheSubstituteOfANewSumIsAHole(t *testing.T) {
+	from := func(second int64) wire.Stream {
+		return wire.Stream{Period: 1000, Hold: 3000, Start: new(voidingStart + 1000*second)}
+	}
+	name := wire.Substitute{For: "new"}.Name(0)
+	for story, c := range map[string]struct {
+		streams map[string]wire.Stream
+		until   int64
+	}{
+		"the sum was dropped": {map[string]wire.Stream{name: from(0)}, 42},
+		"the sum gets a term": {map[string]wire.Stream{name: from(0), "new": from(60)}, 80},
+	} {
+		v, _ := substituted(t)
+		v.take(wire.Declaration{Backdate: true, Machines: []wire.Machine{{Name: "m", Site: "ayr", Streams: c.streams}}})
+		v.takeIn(name, 10, 20)
+		v.takeIn(name, 30, 40)
+		for second := range int64(80) {
+			isAbsent := func(s Source) bool { return !s.counts().Contains(voidingStart + 1000*second) }
+			n := len(slices.DeleteFunc(giversOf(v.Counted(), "new"), isAbsent))
+			if n > 1 || (n == 1) != (10 <= second && second < c.until) {
+				t.Errorf("%s: %d sources after %d seconds", story, n, second)
+			}
+		}
+	}
+}
+
+func TestTheHoleOfASubstituteEndsWithAStreamThatWasDropped(t *testing.T) {
+	v, _ := substituted(t)
+	name := wire.Substitute{For: "a"}.Name(0)
+	v.take(wire.Declaration{Backdate: true, Machines: []wire.Machine{{Name: "m", Site: "ayr", Streams: map[string]wire.Stream{
+		name: {Period: 1000, Hold: 3000, Start: new(int64(voidingStart))},
+	}}}})
+	v.takeIn(name, 10, 20)
+	v.takeIn(name, 30, 40)
+	v.takeIn(name, 70, 75)
+	if slices.ContainsFunc(giversOf(v.Counted(), "a"), func(s Source) bool { return s.counts().Contains(voidingStart + 55_000) }) {
+		t.Error("a source stands for the time after the stream's end")
+	}
+}
+
 func TestOneSubstituteDoesNotCutAnother(t *testing.T) {
 	v, substitutes := substituted(t)
 	v.takeIn(substitutes[0], 10, 30)

@@ -12,6 +12,13 @@
 And one substitute was cut wherever another began or ended, which made its level unknown for a hold. Pieces that continue each other are now joined.
 
 **A fourth.** A sum that was added without a link had no stream before its term, so nothing showed the holes of its substitute, and the last slot before each seam was a complete 0.
-Its metric is now unknown for a hold after each stretch that is taken in. The rest of a longer hole still counts as nothing, since a substitute has no end by which to tell it from a sum that was dropped.
+The first mend made its metric unknown for a hold after each stretch that is taken in, and the rest of a longer hole still counted as nothing.
+It is now unknown up to the metric's next source (`breaksOf`), and for only a hold if none follows. A substitute has no end, so a sum that is added and dropped without a link, and comes back later, leaves a needless hole in between.
 
-**Test.** `TestWhateverIsTakenInAMetricHasOneSourceAtATime`, and the three after it.
+With a relay in virtual time, this showed only for a metric that had once been series. A wholly new sum, and new series, had their holes already.
+
+**Still open**, for such a sum. A substitute begins with its first reading, so missing scrapes before that count as a complete 0. The spool would have to date the sum from the relay's start.
+And all its time is a complete 0 until the first take-in. Before that correction, the catalog cannot tell a stream's substitute from a void's replacement.
+That is a few seconds after the link returns. In one story, with two changes of a label and a target that stayed down, it was only after the target's next scrape.
+
+**Test.** `TestWhateverIsTakenInAMetricHasOneSourceAtATime`, and the five after it.
