@@ -30,6 +30,11 @@ A test that is changed must stay as strict as it was. Each change below was read
 | 93573bef | The world lets a relay open its spool before it is killed | It changes timing only at the instant of a start. No seed now kills a relay before that, which leaves nothing on the disk |
 | 161b660d | `lost-term-is-overtaken` runs no `machines admit` | Stricter. The same readings must count with no step by hand |
 | d8f7a842 | `planned-term-after-lost-cluster` waits for its agents, and asks from 5 s later | The assertions are the same. It no longer sees an agent's first seconds, in which readings that were truly missed still had their hold |
+| 293ada32 | `TestPeerThatDiesAfterTheBarrierIsReplaced` waits until the dying peer is asked | As strict about the answer, and that peer must still be asked. It may now be asked after the answer, which the hedge of 10 ms allows |
+| 577df087 | The relay's `TestStories` set the span for backdating to 0 | No assertion changed, and an awaited tail can no longer slip by. But these stories no longer run with the default span, in which a spool admits such time itself |
+| 838e6ee3 | `TestWhatASenderHasStored` replaces an expected failure | Stricter. With the recall switched off, three of its four stories of a hole fail, that of the former test among them. **"So is the sum of its machine" passed**: it accepts any incomplete moment, so it should wait for its two totals first |
+
+In that story the hole does come, and stayed for the 3 s that we watched. But in three of seven runs the total was complete just before, though the spool was drained.
 
 ## Failures for which the world was blamed
 

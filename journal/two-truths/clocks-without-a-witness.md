@@ -34,3 +34,6 @@ The nodes get the same bytes. In the second history the machine runs from the no
 No earlier figure can allow for that, since any number of machines may be declared. So the first answer is not called complete or exact, and warns. To refuse it would refuse every range that ends in the future.
 
 A time service on the nodes ends it. **Shown by** `TestOpenMissingGrowsInTimeThatSlowNodesHaveYetToReach`.
+
+**A second reader** agrees, by reading, that the nodes get the same bytes and that `missing` must grow. Two things do not follow from that. The Prometheus API could warn as the others do.
+And an unbounded figure for time that the nodes have not reached would allow for any number of machines, at a cost to every range that ends in the future.

@@ -1,0 +1,30 @@
+# Fresh seeds after the fixes
+
+We began 1,000 seeds from 8200001 on, at d8f7a842, with schedule 1. They ran in no order, and **420 had been played** when this was written. The rest were not read.
+
+| seed | promise | class | known | only a guess |
+|---|---|---|---|---|
+| 8200791 | complete means equal | **a wrong answer**, of a new kind | A complete 27 for 76.5. See below | The cause in the code |
+| 8200887 | exactly the lost readings are missing | too wide, and has a row | An agent got another `--site` 50 ms after its start. It became `a3@ayr`, and `a3` stayed a tail | That the reply to its first declaration was cut off, as in `move-before-first-reply-splits-machine.list` |
+| 8200642 | a term keeps its machine's name | too wide, and has a row | An agent got a label while terms were planned, and that time went to a stand-in | That it is the bug of `second-change-before-a-planned-term.list` |
+| 8200807 | a term keeps its machine's name | too wide | An agent got another site while a term was planned, and that time went to a stand-in | That it is the bug of `labels-before-a-planned-term-get-a-stand-in.list`, whose row names labels and no site |
+| 8200882 | the operator's restore succeeds | the world's fault | The retention was cut to a day after the backup. The restore changed nothing and named `--skip-expired`, which the world's operator never gives | That it would succeed with that flag |
+
+No seed reported a lost reading. A failure ends its seed, so later actions of these lists may be unplayed. Only 8200791 was played again.
+
+## A stream that misses an ended term
+
+The sender loses a machine's samples, but for their `up` and count. Another machine of that job delivers the plain `--metric`, so this is not the listed case in which a whole job is lost.
+The relay is restarted, and 25 s later gets another sum, which begins a new term. The samples come again 3 s after that.
+
+The stream is then in the second term only, with a history from the machine's start. The first term has no such stream, so its totals are complete without the machine.
+The answer was still wrong over 30 s after the healing began. [The list](../internal/lab/chaos/testdata/open/lost-first-samples-miss-an-ended-term.list) was shortened by hand.
+
+| variant of the short list, each played once | result |
+|---|---|
+| a plain restart, or one with a small spool | wrong |
+| no first restart | sound |
+| no further sum | sound |
+| 45 s for 3 s before the healing | sound |
+
+Our guess is `reachBack` in the spool's `lacks.go`. It gives the stream a history, which the catalog applies only to terms that have the stream. We did not find out why the first restart matters.
