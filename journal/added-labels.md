@@ -57,3 +57,6 @@ Of over 64 targets, one of each job is listed, and that sample can miss, which i
 | every target | 40 | 33 | 18 |
 
 To list every target would also undo the stored totals of long ranges. The lasting mend is a note in the inventory, made at the first write of such a series, as for a broken limit. No other question would then need a listing.
+
+**A refusal that the search made.** To see whether another machine reports on the named one, a question about one machine reads the series of up to 64 others. With 32 MB of series in each of 31 targets, that needed more memory than a node allows a request,
+and `sum(x{machine="m31"})` got 413. The script `limits/folders-of-a-crash-loop-open.py` showed it. A search that is too large is now made machine by machine. Its time still grows with the others' series, which the note in the inventory would end.

@@ -19,3 +19,8 @@ The lesson is that expected failures also test the harness.
 Only 448d370c now runs beside this program, which deleted about 1,200 lines: the checks of sets 2 to 4, and the rounded sums that nodes exchanged before set 3. Older folders open after a full stop.
 Three things stay for one more release, since programs of 448d370c use them: the serving half of gists, the first binary encoding (its `lacuna check` sends that), and with that encoding the guards against the first agent's false pauses.
 The writer of format 2 also stays, though only a node that has not yet converted its inventory uses it.
+
+## How quick they are
+
+With only the tests of whole nodes left out, four cores of a crowded host took 8 minutes, and 24 processor-minutes. `query`, `replica/simulation` and `store` were most of that.
+So a quick run also plays a quarter of their seeds, and leaves out their four slowest tests. Two tests also failed in that run: a skip inside a bubble of virtual time ends only the bubble, so the switch must be asked outside it.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact/exacttest"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -105,6 +106,7 @@ func eachKindOfReading(t *testing.T, test func(t *testing.T, rng *rand.Rand, h *
 }
 
 func TestTheSameFactsGiveTheSameBitsHoweverTheyAreCut(t *testing.T) {
+	fulltest.Need(t)
 	eachKindOfReading(t, func(t *testing.T, rng *rand.Rand, h *history, questions []Request) {
 		first := make([]string, len(questions))
 		compare := func(c *testCluster, state string) {
@@ -143,6 +145,7 @@ func TestTheSameFactsGiveTheSameBitsHoweverTheyAreCut(t *testing.T) {
 }
 
 func TestBoundsNeverMoveOutwardsByADigit(t *testing.T) {
+	fulltest.Need(t)
 	eachKindOfReading(t, func(t *testing.T, rng *rand.Rand, h *history, questions []Request) {
 		c := newCluster(t, 4)
 		facts, before := h.cut(rng, c), make([][]wire.Series, len(questions))

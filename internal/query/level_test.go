@@ -10,12 +10,13 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-var levelSeeds = flag.Uint64("level-seeds", 4, "random federations on which level questions are compared with the twin")
+var levelSeeds = flag.Uint64("level-seeds", fulltest.Seeds(4), "random federations on which level questions are compared with the twin")
 
 // held is machine with a hold of so many periods.
 func held(name, site string, period, periods int64, lo, hi float64) wire.Machine {

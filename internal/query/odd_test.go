@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-var oddSeeds = flag.Uint64("odd-seeds", 8, "how many odd federations to ask")
+var oddSeeds = flag.Uint64("odd-seeds", fulltest.Seeds(8), "how many odd federations to ask")
 
 // oddFederation is randomFederation for periods that are mostly the one given.
 func (c *testCluster) oddFederation(rng *rand.Rand, period, length int64) (facts []model.Fact) {

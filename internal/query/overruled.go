@@ -168,20 +168,41 @@ func (e *Service) sampleOwn(ctx context.Context, c SeriesChoice, label string) (
 	if len(targets) == 0 {
 		return ownValues{}, err
 	}
-	if len(targets) > mostProbed {
-		var sample []catalog.Source
-		var machines []string
-		for _, s := range targets {
-			if len(sample) < mostProbed && !slices.ContainsFunc(sample, func(o catalog.Source) bool { return o.Metric == s.Metric }) {
-				sample, machines = append(sample, s), append(machines, s.Machine.Name)
-			}
+	var sample []catalog.Source
+	var machines []string
+	for _, s := range targets {
+		isLike := func(o catalog.Source) bool { return o.Metric == s.Metric }
+		if len(targets) <= mostProbed || len(sample) < mostProbed && !slices.ContainsFunc(sample, isLike) {
+			sample, machines = append(sample, s), append(machines, s.Machine.Name)
 		}
-		few, err := catalog.MatchAny(catalog.MachineLabel, machines)
-		if err != nil {
-			return ownValues{}, err
-		}
-		c.Matchers = append(slices.Clip(c.Matchers), few)
 	}
+	var all ownValues
+	if len(targets) > mostProbed {
+		all, err = e.findOwnAmong(ctx, c, label, machines...)
+	} else {
+		all, err = e.findOwn(ctx, c, label)
+	}
+	if !wire.HasCode(err, wire.CodeTooLarge) {
+		return all, err
+	}
+	// Other machines' series must not get a small question refused, so each machine is asked about in turn.
+	for _, machine := range slices.Compact(machines) {
+		one, err := e.findOwnAmong(ctx, c, label, machine)
+		if err != nil {
+			return all, err
+		}
+		all = ownValues{all.none || one.none, all.same || one.same, all.other || one.other}
+	}
+	return all, nil
+}
+
+// findOwnAmong is findOwn for some of the chosen machines.
+func (e *Service) findOwnAmong(ctx context.Context, c SeriesChoice, label string, machines ...string) (ownValues, error) {
+	few, err := catalog.MatchAny(catalog.MachineLabel, machines)
+	if err != nil {
+		return ownValues{}, err
+	}
+	c.Matchers = append(slices.Clip(c.Matchers), few)
 	return e.findOwn(ctx, c, label)
 }
 

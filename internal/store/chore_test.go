@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/store"
@@ -199,6 +200,7 @@ func (r *replica) doChores() error {
 }
 
 func TestAConversionSurvivesAPowerCutAtEveryStepAndAFullDisk(t *testing.T) {
+	fulltest.Need(t)
 	for _, format := range []string{"format-1", "format-2"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()

@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-var oddSeeds = flag.Uint64("odd-seeds", 16, "how many odd shards to scan")
+var oddSeeds = flag.Uint64("odd-seeds", fulltest.Seeds(16), "how many odd shards to scan")
 
 // oddShard has sources of one metric, around a midnight, whose periods are mostly the one given.
 func oddShard(t *testing.T, rng *rand.Rand, period int64) (r *replica, span model.Span) {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/internal/base/kernelclock"
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
@@ -43,6 +44,7 @@ func (s *site) sendAhead(by time.Duration) int64 {
 // stopWithASampleAhead has a relay without a link take a sample 40 s ahead of its clock, and start again when that clock shows 40 s
 // more. The kernel then says something.
 func stopWithASampleAhead(t *testing.T, then kernelclock.State) (found error) {
+	fulltest.Need(t)
 	waittest.InVirtualTime(t, func(t *testing.T) {
 		s := &site{t: t, cluster: nodetest.StartInMemory(t, 3), dir: t.TempDir()}
 		s.spool.KernelClock, s.link.Via = func() kernelclock.State { return kernelclock.State{Boot: "1"} }, s.cluster.Transport

@@ -10,11 +10,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 )
 
 var (
-	seeds = flag.Uint64("seeds", 300, "how many seeds to run")
+	seeds = flag.Uint64("seeds", fulltest.Seeds(300), "how many seeds to run")
 	first = flag.Uint64("first", 1, "the first of them")
 	only  = flag.Uint64("seed", 0, "run this seed alone, and tell its story")
 )

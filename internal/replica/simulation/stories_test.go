@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/model"
@@ -125,6 +126,7 @@ func TestAnyTwoReplicasWithDifferentHolesAnswerWithTheUnion(t *testing.T) {
 }
 
 func TestRepairCostsWhatDiffers(t *testing.T) {
+	fulltest.Need(t)
 	story(t, never, func(w *world, a, _, c *node) {
 		for range 20 {
 			a.save(200)

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 )
 
-var walks = flag.Uint64("walks", 4, "how many walks to run, from the seed -first on")
+var walks = flag.Uint64("walks", fulltest.Seeds(4), "how many walks to run, from the seed -first on")
 
 // runWalk has the replicas take turns at being absent, so that they keep excluding and sponsoring each other.
 // A storm's faults come at random times, and few fall between two steps of that. A walk's strike just as some
