@@ -1,16 +1,19 @@
 # Fresh seeds after the fixes
 
-We began 1,000 seeds from 8200001 on, at d8f7a842, with schedule 1. They ran in no order, and **420 had been played** when this was written. The rest were not read.
+We began 1,000 seeds from 8200001 on, at d8f7a842, with schedule 1. They ran in no order, and **543 had been played** when this was written. The rest were not read.
 
 | seed | promise | class | known | only a guess |
 |---|---|---|---|---|
 | 8200791 | complete means equal | **a wrong answer**, of a new kind | A complete 27 for 76.5. See below | The cause in the code |
+| 8200458 | complete means equal | **a wrong answer**, which no row covered | A complete 3.25 for 59.5. A metric went from `--series` to a stream while the cluster was lost and the sender lost one machine's samples. The relay then lost its spool. That machine's stream begins 65 s after the other's, with no hole before it | That a handover declares no stream until a sample comes. We do not know whether the lost cluster or spool is needed |
+| 8200566 | a wait ends as soon as it can | a stop, not traced | A wait on a subquery with a `tolerance` ended as exact after 29 s, and could have ended 14 s earlier | That it is kin to `new-site-wakes-no-wait.list` |
+| 8200579 | a term keeps its machine's name | too wide | An agent got a label and then another site at a full quota, and some time went to a stand-in | That it is the bug of `labels-refused-twice-get-a-stand-in.list` |
 | 8200887 | exactly the lost readings are missing | too wide, and has a row | An agent got another `--site` 50 ms after its start. It became `a3@ayr`, and `a3` stayed a tail | That the reply to its first declaration was cut off, as in `move-before-first-reply-splits-machine.list` |
 | 8200642 | a term keeps its machine's name | too wide, and has a row | An agent got a label while terms were planned, and that time went to a stand-in | That it is the bug of `second-change-before-a-planned-term.list` |
 | 8200807 | a term keeps its machine's name | too wide | An agent got another site while a term was planned, and that time went to a stand-in | That it is the bug of `labels-before-a-planned-term-get-a-stand-in.list`, whose row names labels and no site |
 | 8200882 | the operator's restore succeeds | the world's fault | The retention was cut to a day after the backup. The restore changed nothing and named `--skip-expired`, which the world's operator never gives | That it would succeed with that flag |
 
-No seed reported a lost reading. A failure ends its seed, so later actions of these lists may be unplayed. Only 8200791 was played again.
+No seed reported a lost reading. A failure ends its seed, so later actions of these lists may be unplayed. Only the two wrong answers were played again.
 
 ## A stream that misses an ended term
 
