@@ -54,3 +54,8 @@ up for one that has the term, the spool does not send them again, and they are a
 
 On two busy cores, "a series may have begun and ended in a lost spool" failed once. Its first spool raced with its own loss, and had declared the sum.
 The second then has to backdate that, and the story waited only for any declaration. It now runs both ways on purpose, waits for the hole, and demands the same picture.
+
+## A tail that a substitute fills
+
+The story "the tail of an added metric outlives the restore of an earlier backup" failed in one of three full runs: it wanted a tail, and got the true value. Once whole readings count through a substitute, that tail lasts only until the take-in,
+and the story raced with it. Its six siblings had been made to drop take-ins, and this one was missed. It now drops them too, and expects what it did. The second reading of that change covered the siblings, and not this story.

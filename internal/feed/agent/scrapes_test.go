@@ -412,6 +412,7 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("load", "-", "?", "3")
 	},
 	"the tail of an added metric outlives the restore of an earlier backup": func(s *scraper) {
+		s.Link.DropsTakeIns.Store(true)
 		backUp, restore := s.doomArchive()
 		s.addLoadWithoutLink(backUp)
 		restore()
