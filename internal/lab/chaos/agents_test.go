@@ -220,7 +220,7 @@ func (f *federation) setLink(p *feeder, cut bool) {
 func (f *federation) copySpool(p *feeder) {
 	if p.machines != nil {
 		f.whileStopped(p, func() {
-			p.copied = filepath.Join(f.newFolder(), "spool")
+			p.copied, p.copyHasTo = filepath.Join(f.newFolder(), "spool"), p.awaited()
 			f.must(os.MkdirAll(p.spool, 0o700))
 			f.must(os.CopyFS(p.copied, os.DirFS(p.spool)))
 		})
@@ -238,6 +238,7 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 			f.must(os.CopyFS(p.spool, os.DirFS(copied)))
 		}
 		p.spoolMade, p.replaced, f.correcting = now(), true, true
+		p.loseMarkers(copied != "")
 		for _, m := range p.machines {
 			m.excuse(vague, "a new epoch begins", model.Span{From: p.handedOver(), To: p.handedOver() + step})
 			for _, s := range m.sources {

@@ -329,6 +329,7 @@ func (f *federation) healAll() {
 	f.resetAll()
 	f.endClones()
 	f.finishHandovers()
+	f.endSilentSeries(f.feeders["r1"])
 	until := model.Ceil(now(), step) + 2*step
 	time.Sleep(time.Duration(until-now()+2000) * time.Millisecond)
 	if f.rolledBack && f.lacking() != nil { // only the fleet had a receipt

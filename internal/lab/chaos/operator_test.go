@@ -53,6 +53,10 @@ func (f *federation) operate(args ...string) string {
 			args = append(args, mends[i])
 			continue
 		}
+		if f.keptByAll != 0 && named("--skip-expired") { // the operator has given those days up
+			args = append(args, "--skip-expired")
+			continue
+		}
 		refused := func(m *machine) bool { return strings.Contains(err.Error(), " of "+m.name+": it has pauses") }
 		onlyHistories := len(f.histories) > 0 && !slices.ContainsFunc(f.machines, refused)
 		if strings.Contains(err.Error(), "no hold in the backup, but a hold in the archive") && named("--trust-pauses") && onlyHistories {

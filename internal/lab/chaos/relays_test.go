@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"sync"
@@ -29,6 +30,7 @@ type relaying struct {
 	hidQueue int64
 	// zones has that label of each machine's targets.
 	zones sync.Map
+	markers
 }
 
 // exporter is a target that Prometheus scrapes. Each machine has two, and its jobs are the sum of their parts. The one
@@ -112,7 +114,7 @@ func (f *federation) beginScraping(p *feeder) {
 		return newest
 	}
 	p.prepare = func(console *cli.Console, process *memnet.Process) []string {
-		console.Listen = process.Listen
+		console.Listen, console.Err = process.Listen, io.MultiWriter(console.Err, &p.markers)
 		return append([]string{
 			"relay", "--listen", relayAddress, "--interval=10s", "--metric", "sum(jobs" + p.selector + "),as=" + jobs + ",min=0,max=64" + p.endsAfter,
 		}, p.seriesFlags("--metric", queue+",min=0,max=64")...)

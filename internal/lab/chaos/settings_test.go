@@ -28,8 +28,9 @@ func (f *federation) setting(p *feeder, name string) {
 
 // mayBeUnreliable lets a relay's sender lose or delay requests from now on, unless the flags promise otherwise.
 func (p *feeder) mayBeUnreliable() bool {
-	p.isUnreliable = p.flags["whole-after"] == "" && p.endsAfter == ""
-	return p.isUnreliable
+	may := p.flags["whole-after"] == "" && p.endsAfter == ""
+	p.isUnreliable = p.isUnreliable || may
+	return may
 }
 
 // addSecond restarts it with the metric of held jobs: an agent with a second --scrape, and a relay with a second sum.
@@ -108,7 +109,7 @@ func (f *federation) setZone(name, zone string) {
 	}
 	awaitBothTwins()
 	p.zones.Store(name, zone)
-	p.linked = now() + step
+	p.linked, p.rezoned = now()+step, now()
 	if m := f.byName[name]; m != nil {
 		f.relabelled(p, m, "zone", zone)
 		m.reselections = append(m.reselections, reselection{at: min(now(), m.undeclaredSince())})
