@@ -37,7 +37,7 @@ The inventory knows the labels of machines and targets, and only the replicas kn
 |---|---|
 | Take any value that no machine has for the series' own | Needs no question. But `absent(x{machine="new"})` would be uncertain whenever any target has a hole |
 | Refuse | The mend is easy, but the meaning is plain |
-| **Ask the replicas whether a series has the value** | Chosen. Only a matcher that names no machine, or no site with the metric, costs that listing. Beyond 50,000 targets × days it covers the last day, and the rest only if a sample has the label |
+| **Ask the replicas whether a series has the value** | Chosen. Only a matcher that names no machine, or no site with the metric, costs that listing. |
 
 If all series with the value lie in holes, the matcher stays Lacuna's. A positive one then matches no source, which the answer says. A negative one keeps those targets' unseen series, so its bounds hold.
 
@@ -48,15 +48,4 @@ My next try refused wherever some series had an exported label and some had not.
 without the label, so the replicas now say which of the three each series is.
 
 **What it costs.** One more listing for each selector of series and each of the two labels that it matches or groups by, and for a matcher a second among the other machines, since any of them may report on the named one.
-Of over 64 targets, one of each job is listed, and that sample can miss, which is a known issue. These are milliseconds in `BenchmarkExpressionsOfSeries`, with 1,000 targets on a busy machine:
-
-| listed | `sum(rate(x{site="a"}[1h]))` | `sum by (site) (x)` | `x{machine="m"}` |
-|---|---|---|---|
-| a sample of the named machines | 20 | 20 | 1.7 |
-| **and a sample of the others** | 20 | 22 | 3.1 |
-| every target | 40 | 33 | 18 |
-
-To list every target would also undo the stored totals of long ranges. The lasting mend is a note in the inventory, made at the first write of such a series, as for a broken limit. No other question would then need a listing.
-
-**A refusal that the search made.** To see whether another machine reports on the named one, a question about one machine reads the series of up to 64 others. With 32 MB of series in each of 31 targets, that needed more memory than a node allows a request,
-and `sum(x{machine="m31"})` got 413. The script `limits/folders-of-a-crash-loop-open.py` showed it. A search that is too large is now made machine by machine. Its time still grows with the others' series, which the note in the inventory would end.
+At first only a sample of over 64 targets was listed, and that could miss. [The search now covers every target](own-label-search.md).

@@ -33,8 +33,8 @@ func (ms Matchers) Prefix() (prefix string) {
 	return prefix
 }
 
-// listed returns in order all the values that pass every matcher, if one of them is a list.
-func (ms Matchers) listed() (values []string, isList bool) {
+// Listed returns in order all the values that pass every matcher, if one of them is a list.
+func (ms Matchers) Listed() (values []string, isList bool) {
 	for _, m := range ms {
 		if list := m.values(); list != nil {
 			return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(list))), func(v string) bool { return !ms.Pass(v) }), true
@@ -45,7 +45,7 @@ func (ms Matchers) listed() (values []string, isList bool) {
 
 // StreamMetrics returns the metrics of streams whose names pass some matchers.
 func (s *Catalog) StreamMetrics(names Matchers) []string {
-	if listed, isList := names.listed(); isList {
+	if listed, isList := names.Listed(); isList {
 		return listed
 	}
 	return slices.DeleteFunc(slices.Clone(s.Metrics()), func(metric string) bool {
@@ -62,7 +62,7 @@ type Candidates struct {
 
 // CandidatesOf returns a function that finds them, and remembers those of each profile.
 func CandidatesOf(names Matchers) func(Profile) Candidates {
-	listed, isList := names.listed()
+	listed, isList := names.Listed()
 	known := map[Profile]Candidates{}
 	return func(profile Profile) Candidates {
 		c, found := known[profile]
@@ -100,7 +100,7 @@ func (s *Catalog) SelectTargetsNamedIn(ids []uint32, names, matchers Matchers) (
 }
 
 func newNamesFilter(names, matchers Matchers) *targetFilter {
-	if listed, _ := names.listed(); len(listed) == 1 && listed[0] != AnyMetric {
+	if listed, _ := names.Listed(); len(listed) == 1 && listed[0] != AnyMetric {
 		return newTargetFilter(listed[0], matchers)
 	}
 	f := newTargetFilter(AnyMetric, matchers)

@@ -4,9 +4,6 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"time"
-
-	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -84,38 +81,17 @@ func (e *Service) asksForForeignValue(ctx context.Context, snapshot *inventory.S
 	return err == nil && len(targets) == 0 && !slices.ContainsFunc(snapshot.StreamMetrics(c.Names), hasStreams), err
 }
 
-// mostProbedDays bounds the targets × days whose series are searched for a value. That takes far longer than a query that uses stored
-// totals. So beyond it, only the range's last day is searched, unless a sample of the targets has some value of its own.
-const mostProbedDays = 50_000
-
 // hasExported tells whether a chosen target, or a series that it has stored, has its own value that passes a matcher.
 func (e *Service) hasExported(ctx context.Context, snapshot *inventory.Snapshot, c SeriesChoice, m *catalog.Matcher) (bool, error) {
-	anyValue, label := c, m.Name
 	c.Matchers = append(slices.Clip(c.Matchers), m.OnExported())
-	targets, err := e.targetsInService(ctx, snapshot, &c)
-	if slices.ContainsFunc(targets, func(s catalog.Source) bool { return s.FixedLabel(catalog.Exported+label) != "" }) {
-		return true, nil
-	}
+	targets, _, err := e.targetsInService(ctx, snapshot, c)
 	if len(targets) == 0 {
 		return false, err
 	}
-	var days float64
-	end := min(c.Span.To, time.Now().UnixMilli())
-	for _, s := range targets {
-		days += float64(max(min(s.End, end)-max(s.Start, c.Span.From), 0)) / float64(model.Day)
+	if slices.ContainsFunc(targets, func(s catalog.Source) bool { return s.FixedLabel(catalog.Exported+m.Name) != "" }) {
+		return true, nil
 	}
-	if days > mostProbedDays {
-		lastDay := c
-		lastDay.Span.From = max(c.Span.From, end-model.Day)
-		if found, err := e.findOwn(ctx, lastDay, label); err != nil || found.other {
-			return found.other, err
-		}
-		if found, err := e.sampleOwn(ctx, anyValue, label); err != nil || !found.other {
-			return false, err
-		}
-	}
-	found, err := e.findOwn(ctx, c, label)
-	return found.other, err
+	return e.hasOwn(ctx, c, m.Name, points.OwnOther)
 }
 
 // CheckUnambiguous refuses an expression that could mean Lacuna's site or machine, or the series' own. It is given a selector whose
@@ -123,9 +99,7 @@ func (e *Service) hasExported(ctx context.Context, snapshot *inventory.Snapshot,
 func (e *Service) CheckUnambiguous(ctx context.Context, c SeriesChoice, label string, grouped bool) (err error) {
 	var ambiguous bool
 	if grouped {
-		var found ownValues
-		found, err = e.sampleOwn(ctx, c, label)
-		ambiguous = found.other && (found.same || !found.none) // a label that only a few series have is not what was grouped by
+		ambiguous, err = e.mayGroupByOwn(ctx, c, label)
 	}
 	for i, m := range c.Matchers {
 		if err == nil && !ambiguous && m.Name == label && m.Value != "" && !m.TakesAnyValue() {
@@ -140,6 +114,20 @@ func (e *Service) CheckUnambiguous(ctx context.Context, c SeriesChoice, label st
 			`write that in its place, or add the matcher %[3]s%[2]s=~".*" to go by Lacuna's`, c.Names, label, catalog.Exported)
 }
 
+// mayGroupByOwn tells whether a grouping could mean the series' own label. It could not if only some series have that, and none of
+// them with Lacuna's value.
+func (e *Service) mayGroupByOwn(ctx context.Context, c SeriesChoice, label string) (bool, error) {
+	other, err := e.hasOwn(ctx, c, label, points.OwnOther)
+	if !other {
+		return false, err
+	}
+	lacking, err := e.hasOwn(ctx, c, label, points.OwnNone)
+	if !lacking {
+		return err == nil, err
+	}
+	return e.hasOwn(ctx, c, label, points.OwnSame)
+}
+
 // mayMeanOwn tells whether series have their own label with the value that matcher i names, though a machine has that value too.
 func (e *Service) mayMeanOwn(ctx context.Context, c SeriesChoice, i int) (bool, error) {
 	positive := c.Matchers[i].Positive()
@@ -148,66 +136,21 @@ func (e *Service) mayMeanOwn(ctx context.Context, c SeriesChoice, i int) (bool, 
 	}
 	c.Matchers = slices.Clone(c.Matchers)
 	c.Matchers[i] = positive
-	found, err := e.sampleOwn(ctx, c, positive.Name)
-	if err != nil || found.same && found.other {
-		return err == nil, err
+	mixed, err := e.hasOwn(ctx, c, positive.Name, points.OwnSame)
+	if mixed {
+		mixed, err = e.hasOwn(ctx, c, positive.Name, points.OwnOther)
+	}
+	if mixed || err != nil {
+		return mixed, err
 	}
 	// Another machine may report on the named ones.
 	c.Matchers[i] = positive.Negative()
 	c.Matchers = append(c.Matchers, positive.OnExported())
-	found, err = e.sampleOwn(ctx, c, positive.Name)
-	return found.other, err
+	return e.hasOwn(ctx, c, positive.Name, points.OwnOther)
 }
 
-// mostProbed is how many targets are asked for their labels. Of more, one of each name is.
-const mostProbed = 64
-
-// sampleOwn is findOwn for a sample of the chosen targets, since the exporters of one job mostly give the same labels.
-func (e *Service) sampleOwn(ctx context.Context, c SeriesChoice, label string) (ownValues, error) {
-	targets, err := e.targetsInService(ctx, e.Inventory.Current().Counted(), &c)
-	if len(targets) == 0 {
-		return ownValues{}, err
-	}
-	var sample []catalog.Source
-	var machines []string
-	for _, s := range targets {
-		isLike := func(o catalog.Source) bool { return o.Metric == s.Metric }
-		if len(targets) <= mostProbed || len(sample) < mostProbed && !slices.ContainsFunc(sample, isLike) {
-			sample, machines = append(sample, s), append(machines, s.Machine.Name)
-		}
-	}
-	var all ownValues
-	if len(targets) > mostProbed {
-		all, err = e.findOwnAmong(ctx, c, label, machines...)
-	} else {
-		all, err = e.findOwn(ctx, c, label)
-	}
-	if !wire.HasCode(err, wire.CodeTooLarge) {
-		return all, err
-	}
-	// Other machines' series must not get a small question refused, so each machine is asked about in turn.
-	for _, machine := range slices.Compact(machines) {
-		one, err := e.findOwnAmong(ctx, c, label, machine)
-		if err != nil {
-			return all, err
-		}
-		all = ownValues{all.none || one.none, all.same || one.same, all.other || one.other}
-	}
-	return all, nil
-}
-
-// findOwnAmong is findOwn for some of the chosen machines.
-func (e *Service) findOwnAmong(ctx context.Context, c SeriesChoice, label string, machines ...string) (ownValues, error) {
-	few, err := catalog.MatchAny(catalog.MachineLabel, machines)
-	if err != nil {
-		return ownValues{}, err
-	}
-	c.Matchers = append(slices.Clip(c.Matchers), few)
-	return e.findOwn(ctx, c, label)
-}
-
-// targetsInService returns the chosen targets that live in the span. It widens the span by their holds, and cuts it to what is kept.
-func (e *Service) targetsInService(ctx context.Context, snapshot *inventory.Snapshot, c *SeriesChoice) (found []catalog.Source, _ error) {
+// targetsInService returns the chosen targets that live in the span. It also returns the span, widened by their holds and cut to what is kept.
+func (e *Service) targetsInService(ctx context.Context, snapshot *inventory.Snapshot, c SeriesChoice) (found []catalog.Source, _ model.Span, _ error) {
 	selection, err := e.Targets(ctx, c.Asker, snapshot, c.Names, c.Matchers)
 	var lag int64
 	for _, selected := range selection {
@@ -217,37 +160,35 @@ func (e *Service) targetsInService(ctx context.Context, snapshot *inventory.Snap
 			}
 		}
 	}
-	c.Span = model.Span{From: max(c.Span.From-lag, snapshot.Horizon, 0), To: min(c.Span.To, wire.MaxTime)}
-	if c.Span.Empty() {
-		return nil, err
+	span := model.Span{From: max(c.Span.From-lag, snapshot.Horizon, 0), To: min(c.Span.To, wire.MaxTime)}
+	if span.Empty() {
+		return nil, span, err
 	}
-	return found, err
+	return found, span, err
 }
 
-// ownValues tells what some series have of their own for a fixed label: no value, the fixed one, or another.
-type ownValues struct{ none, same, other bool }
-
-// findOwn asks about the chosen series that are stored. During an upgrade it finds none.
-func (e *Service) findOwn(ctx context.Context, c SeriesChoice, label string) (found ownValues, _ error) {
-	if e.Inventory.Current().Features < placement.DatedFeatures {
-		return found, nil
+// hasOwn tells whether any chosen series that is stored has a kind of value of its own for a label, such as [points.OwnOther].
+// During an upgrade it finds none.
+func (e *Service) hasOwn(ctx context.Context, c SeriesChoice, label, kind string) (has bool, _ error) {
+	snapshot := e.Inventory.Current().Counted()
+	if snapshot.Features < placement.DatedFeatures {
+		return false, nil
+	}
+	targets, span, err := e.targetsInService(ctx, snapshot, c)
+	if len(targets) == 0 {
+		return false, err
 	}
 	q := &points.Question{
-		Grid:    model.Grid{Span: c.Span, Step: c.Span.Length(), Width: c.Span.Length(), Buckets: 1},
-		Metrics: c.Names, Matchers: c.Matchers, Function: points.OwnLabel, By: points.Only(label), MaxRows: 3,
+		Grid:    model.Grid{Span: span, Step: span.Length(), Width: span.Length(), Buckets: 1},
+		Metrics: c.Names, Matchers: c.Matchers, Function: kind, By: points.Only(label), MaxRows: 1,
 	}
 	// No figure rests on this question, so its corrections are not the answer's.
-	err := e.Points(context.WithValue(ctx, basisKey{}, nil), c.Asker, q, func(rows []points.Row) error {
-		kinds := map[string]bool{}
-		for _, row := range rows {
-			set, _ := row.Labels(new(labels.ScratchBuilder))
-			kinds[set.Get(label)] = true
-		}
-		found = ownValues{kinds[points.OwnNone], kinds[points.OwnSame], kinds[points.OwnOther]}
+	err = e.Points(context.WithValue(ctx, basisKey{}, nil), c.Asker, q, func(rows []points.Row) error {
+		has = len(rows) > 0
 		return nil
 	})
 	if wire.HasCode(err, wire.CodeNoMatch) {
-		return found, nil
+		return false, nil
 	}
-	return found, err
+	return has, err
 }

@@ -48,6 +48,17 @@ func (r *Reader) Samples(s *series.Samples, i int, span model.Span, want func(na
 	return s.Open(stored, span, want)
 }
 
+// Values is [series.Sieve.Values] for source i.
+func (r *Reader) Values(s *series.Sieve, i int, span model.Span) (series.Values, error) {
+	span = r.shown(i, span).Intersect(r.span)
+	stored, err := r.stored(i, span)
+	if err != nil {
+		return series.Values{}, err
+	}
+	values, err := s.Values(stored, span)
+	return values, r.shard.note(err)
+}
+
 // FoldSamples is [series.Samples.Fold] for source i.
 func (r *Reader) FoldSamples(s *series.Samples, i int, g *model.Grid, stat series.Stats, want func(name int32) bool) (*series.Folded, error) {
 	span := r.shown(i, g.Span).Intersect(r.span)

@@ -14,6 +14,11 @@ func (r *Reader) Samples(s *Samples, i int, span model.Span, want func(name int3
 	return r.store.Samples(s, i, span, want)
 }
 
+// Values covers those that the series of target i give a label in a span: see [series.Sieve].
+func (r *Reader) Values(s *series.Sieve, i int, span model.Span) (series.Values, error) {
+	return r.store.Values(s, i, span)
+}
+
 // FoldSamples reduces the series that Samples would open, in each bucket: see [series.Samples.Fold].
 func (r *Reader) FoldSamples(s *Samples, i int, g *model.Grid, stat series.Stats, want func(name int32) bool) (*series.Folded, error) {
 	if !r.Sources[i].AllStandIn(g.Span) { // the store knows of no retraction

@@ -1,6 +1,7 @@
 package scrape
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -110,6 +111,27 @@ func (l List) Series() ([]Series, error) {
 		return nil, errDamaged
 	}
 	return series, nil
+}
+
+// Stream visits the series of a list that is known to be sound, in little memory.
+func (l List) Stream(visit func(Series)) error {
+	if l == "" {
+		return nil
+	}
+	stream, err := zstd.NewReader(strings.NewReader(string(l[listHead:])), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxListBytes))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	text := bufio.NewReader(stream)
+	for range l.Len() {
+		s, err := text.ReadString(seriesEnd[0])
+		if err != nil {
+			return errDamaged
+		}
+		visit(Series(s[:len(s)-1]))
+	}
+	return nil
 }
 
 // Check is Series for a list from outside the archive. It also checks each series.

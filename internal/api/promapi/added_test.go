@@ -294,7 +294,6 @@ func TestWhatCouldMeanASeriesOwnLabelIsRefusedAndWithoutDropsBoth(t *testing.T) 
 	})
 }
 
-// Too many targets allow the metric for all to be asked, and only that of another job has it.
 func TestADoubtIsFoundInOneJobAmongManyTargets(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)
@@ -366,4 +365,28 @@ func TestAnOwnValueIsFoundLongBeforeTheEndOfAWideRange(t *testing.T) {
 	architectures["wn37"] = "aarch64"
 	a.manyTargets(t, days, "machine", architectures)
 	a.expectValues(t, "observed", map[string]string{fmt.Sprintf(`count(count_over_time(slurm_info{machine!="aarch64"}[%dd]))`, days+1): "69"})
+}
+
+// One of 70 targets of a job has a label of its own, in only the first scrape of 800 days.
+func TestAnOwnLabelOfOneAmongManyTargetsIsFound(t *testing.T) {
+	t.Parallel()
+	const days = 800
+	a := startArchive(t)
+	a.manyTargets(t, days, "machine", map[string]string{"wn37": "wn1", "wn38": "aarch64", "wn39": "wn39"})
+	count := func(selector string) string { return fmt.Sprintf("count(count_over_time(%s[%dd]))", selector, days+1) }
+	const refused = "refused: exported_machine"
+	a.expectValues(t, "observed", map[string]string{
+		count(`slurm_info{machine="wn1"}`):                      refused,
+		count(`slurm_info{machine!="wn1"}`):                     refused,
+		count(`slurm_info{machine=~"wn3[89]"}`):                 refused,
+		count(`{__name__=~"slurm_i.*",machine="wn1"}`):          refused,
+		count(`slurm_info`) + " by (machine)":                   refused,
+		count(`slurm_info{machine="aarch64"}`):                  "1",
+		count(`slurm_info{machine!="aarch64"}`):                 "69",
+		count(`slurm_info{machine="wn2"}`):                      "1",
+		count(`slurm_info{machine="wn39"}`):                     "1",
+		count(`slurm_info{machine="wn1",exported_machine=""}`):  "1",
+		count(`slurm_info`) + " by (site)":                      "70",
+		`count(count_over_time(slurm_info{machine="wn1"}[1d]))`: "",
+	})
 }

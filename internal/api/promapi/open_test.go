@@ -38,15 +38,6 @@ func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {
 	knowntest.Open(t, `got \[\+Inf\]`, unless(answer.Series[0].Upper[0] == 64, answer.Series[0].Upper))
 }
 
-// One of 70 targets of a job reports on another machine. Among fewer targets, the matcher is refused.
-func TestOpenAnOwnLabelOfOneAmongManyTargetsIsOverlooked(t *testing.T) {
-	t.Parallel()
-	a := startArchive(t)
-	a.manyTargets(t, 0, "machine", map[string]string{"wn37": "wn1"})
-	_, body := a.post(t, "query", fmt.Sprint(`query=count(slurm_info{machine="wn1"})&time=`, *minuteAt(0)/1000))
-	knowntest.Open(t, `"success".*,"1"\]`, unless(strings.Contains(body, "exported_machine"), body))
-}
-
 // An evaluator asks 20 s into each minute, and compares the answer with 50 itself. The reading of 60 comes just after that.
 func TestOpenAnEvaluatorThatGivesNoSignPassesOverALateBreach(t *testing.T) {
 	t.Parallel()

@@ -50,6 +50,9 @@ const (
 // Cost estimates the processor time for some sources, by the first. One with a fine period mostly skips slots.
 func (q *Question) Cost(sources []catalog.Source) time.Duration {
 	s := sources[0]
+	if q.seeksOwn() { // which mostly ends at the sieve
+		return seriesCost * time.Duration(1+min(q.Range().Length()/model.Day, 400)) * time.Duration(len(sources))
+	}
 	slots := min(q.Range().Length(), 400*model.Day) / max(s.Period, s.Interval, int64(wire.Second))
 	if q.Lists() {
 		slots = min(slots/16, 512)

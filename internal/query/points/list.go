@@ -2,13 +2,11 @@ package points
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // list adds the labels of a chain's series of a metric, a day at a time and the latest first.
@@ -51,8 +49,11 @@ func (w *Worker) hasMetricsOf(chain []int) bool {
 
 // hasAllOf tells whether the target's series of a metric would all make one row, which the job has already.
 func (w *Worker) hasAllOf(metric string) bool {
+	if w.seeksOwn() {
+		return w.hasKeys()
+	}
 	w.labels = withLabel(append(w.labels[:0], w.targets.fixed...), NameLabel, metric)
-	if w.By.AllBut || w.Function == OwnLabel || slices.ContainsFunc(w.By.Listed, func(name string) bool { return valueOf(w.labels, name) == "" }) {
+	if w.By.AllBut || slices.ContainsFunc(w.By.Listed, func(name string) bool { return valueOf(w.labels, name) == "" }) {
 		return false
 	}
 	w.key = appendKey(w.key[:0], w.labels, w.By, Names{})
@@ -71,11 +72,11 @@ func (w *Worker) listDay(source int, metric string, span model.Span) error {
 	}
 	err := w.open(0, source, metric, span)
 	for t := w.targets.terms[0]; err == nil && t.head() != ""; t.next++ {
-		if w.Function == OwnLabel {
-			w.setOwnKey(&w.Sources[source], t.head())
-		} else {
-			w.setKey(t.head())
+		if w.seeksOwn() {
+			err = w.meetOwn(&w.Sources[source], t.head())
+			continue
 		}
+		w.setKey(t.head())
 		if w.Function != LabelNames {
 			err = w.meet(w.key)
 			continue
@@ -88,26 +89,6 @@ func (w *Worker) listDay(source int, metric string, span model.Span) error {
 		}
 	}
 	return err
-}
-
-// setOwnKey sets the key of a series for [OwnLabel]. The site of a whole target is not its series' own, since a relay or a copy was
-// told which site the target is at.
-func (w *Worker) setOwnKey(target *catalog.Source, s scrape.Series) {
-	w.labels = w.labels[:0]
-	for _, name := range w.By.Listed {
-		own, kind := s.Label(name), OwnOther
-		if name != catalog.SiteLabel {
-			own = cmp.Or(own, valueOf(target.Target.Labels, name))
-		}
-		switch own {
-		case "":
-			kind = OwnNone
-		case target.Machine.Label(name):
-			kind = OwnSame
-		}
-		w.labels = append(w.labels, catalog.Label{Name: name, Value: kind})
-	}
-	w.key = appendKey(w.key[:0], w.labels, w.By, Names{})
 }
 
 // writeList is for the last task.

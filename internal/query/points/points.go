@@ -23,13 +23,10 @@ const (
 	Labels = "labels"
 	// LabelNames is Labels with a row for each name of a label.
 	LabelNames = "label names"
-	// OwnLabel asks what the series have of their own for the one fixed label of the grouping. Its rows give that label the values below.
-	// Only a cluster with placement.DatedFeatures may be asked it.
-	OwnLabel = "own label"
+	// These ask whether a series has, for the one fixed label of the grouping, no value of its own, or the fixed value, or another.
+	// If so, the answer has a row. Only a cluster with placement.DatedFeatures may be asked them.
+	OwnNone, OwnSame, OwnOther = "no own label", "same own label", "other own label"
 )
-
-// A series has no value of its own for a fixed label, or the fixed value, or another.
-const OwnNone, OwnSame, OwnOther = "none", "same", "other"
 
 // NameLabel has the name of a series' metric.
 const NameLabel = "__name__"
@@ -69,7 +66,7 @@ const (
 
 // Lists tells whether the question needs no values.
 func (q *Question) Lists() bool {
-	return q.Function == Labels || q.Function == LabelNames || q.Function == OwnLabel
+	return q.Function == Labels || q.Function == LabelNames || q.seeksOwn()
 }
 
 // Range returns the time that it reads. Nothing was taken before 1970.

@@ -54,6 +54,9 @@ func (w *Worker) addTargets() error {
 		w.targets.fixedOf, w.targets.failures = nil, nil
 	}()
 	candidates := catalog.CandidatesOf(w.Metrics)
+	if w.seeksOwn() {
+		return w.addOwn(candidates)
+	}
 	for _, terms := range chains(w.Sources, w.MetricName) {
 		for _, chain := range w.sharingSeries(terms) {
 			if w.hasMetricsOf(chain) {
