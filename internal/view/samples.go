@@ -14,7 +14,7 @@ func (r *Reader) Samples(s *Samples, i int, span model.Span, want func(name int3
 	return r.store.Samples(s, i, span, want)
 }
 
-// Values covers those that the series of target i give a label in a span: see [series.Sieve].
+// Values covers the values that the series of target i give a label in a span: see [series.Sieve].
 func (r *Reader) Values(s *series.Sieve, i int, span model.Span) (series.Values, error) {
 	return r.store.Values(s, i, span)
 }

@@ -27,11 +27,11 @@ type Sieve struct {
 	ofLayout map[*layout]Values
 }
 
-// Values sums up those that some series give a label.
+// Values sums up the values that some series give a label.
 type Values struct {
 	// Lacking tells that a series has none.
 	Lacking bool
-	// One is any of them, or "". Several tells that there is another.
+	// One is any of the values, or "". Several tells that there is another.
 	One     string
 	Several bool
 }
