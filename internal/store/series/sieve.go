@@ -31,7 +31,7 @@ type Sieve struct {
 type Values struct {
 	// Lacking tells that a series has none.
 	Lacking bool
-	// One is any of the values, or "". Several tells that there is another.
+	// One holds a value, or "" if there is none. Several tells that there is a second value.
 	One     string
 	Several bool
 }
