@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
+	_ "github.com/lacuna-archive/lacuna/internal/base/temptest" // on one disk, the scripts that fill nodes hold up the syncs of all others
 )
 
 var (

@@ -15,3 +15,5 @@ Only the lost markers told these apart. A sender that is restarted with other la
 If a spool was lost in the middle of a scrape, `--whole-before` would be untrue, so the operator does not give it, and the sums of those 30 seconds are excused.
 
 **Test.** [The list](../../internal/lab/chaos/testdata/old-spool-lacks-stale-markers.list) fails without the mends. So did the seed, which now passes.
+
+**Second reader.** Agreed, by reading the world's change. The readings wait in the spool and show as a hole, and the mends come only from the relay's own log, only after a copy that lacks a change of labels. The excuse covers two sums from the last handed-over scrape until 30 s after the new spool. No other check was loosened.
