@@ -279,6 +279,16 @@ func TestAWindowDoesNotWaitForAGapBeforeIt(t *testing.T) {
 	})
 }
 
+func TestAWaitForAComingInstantEndsWithItThoughItReadsOnlyThePast(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		const ahead = 10 * time.Second
+		at := time.Now().Add(ahead).UnixMilli()
+		sum := h.awaitExpression(client.Expression{Expr: fmt.Sprintf("sum(jobs offset %dms)", at-h.minute(20)), Time: at})
+		stillWaiting(t, sum)
+		sum.returns(client.WaitedExact, ahead)
+	})
+}
+
 func TestThePresentStaysWhereItWasWhenAQuestionCame(t *testing.T) {
 	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
 		present := h.awaitExpression(client.Expression{Expr: "sum(jobs) > 15"})

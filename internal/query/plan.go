@@ -173,7 +173,7 @@ func (e *staleError) Error() string { return "the inventory may have changed" }
 // that and calls run once more. Every declaration that returned before the query began is in that
 // one, so whatever is newer still may be ignored.
 func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, reach view.Reach, run func(*plan) error) error {
-	noteRange(ctx, s)
+	NoteEnd(ctx, s.To)
 	e.Asked()
 	sched.SetBrief(ctx, s.To-s.From <= briefRange)
 	held := e.Account.Open(ctx, asker)

@@ -22,6 +22,7 @@ func (g *Engine) EvaluateEnded(ctx context.Context, r Request) (*Result, error) 
 			return result, nil
 		}
 		if left := last.Sub(g.Now()); hasWaited || left > query.EndPatience || sleep.For(ctx, left) != nil {
+			query.NoteEnd(ctx, last.UnixMilli()) // the ranges that it reads may all end earlier
 			result.ruled = true
 			result.Warn("%s", query.UnendedWarning(reached.UnixMilli()))
 			return result, nil
