@@ -89,6 +89,15 @@ func TestPeersAgreeOnCompleteCells(t *testing.T) {
 		fmt.Sprintf(`(?s)questions/s( +\d\S*){%d}\n.*figures that agree +-( +\d{5}){%d}\n`, 1+peers, peers))
 }
 
+// The command fails if an answer differs from that of Prometheus's engine. The third site has an outage.
+func TestPanelsOfExportersAreTrue(t *testing.T) {
+	t.Parallel()
+	command := "bench peers --port 0 --exporters --machines 3 --hours 2 --data " + t.TempDir() + " --only all.1h.fresh|rules|look-ups"
+	want := `(?s)all 1h fresh.*rules.*look-ups.*figures that agree with the truth: \d{4}`
+	e2etest.ExpectOutput(t, command, want)
+	e2etest.ExpectOutput(t, command+" --held-out", want)
+}
+
 // Lacuna's answers are also checked against the simulator's truth.
 func TestPeersAgreeOnSeries(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,20 +23,22 @@ type benchPeersCmd struct {
 	JSON            bool          `name:"json" group:"Peers" help:"Measure Lacuna through JSON too."`
 	PromQL          bool          `name:"promql" group:"Peers" help:"Measure Lacuna through its Prometheus API too."`
 	Seed            uint64        `default:"1" help:"Determines every reading and every loss (default: ${default})."`
-	Machines        int           `default:"4000" help:"Number of machines (default: ${default})."`
+	Machines        int           `help:"Number of machines (default: 4000; with --exporters, 200)."`
 	Metrics         []sim.Metric  `default:"running_jobs" help:"Metrics to compare on, each in a table of its own (default: ${default})."`
 	LoadOnly        bool          `xor:"only" help:"Measure only the backlog and the bytes."`
 	LiveOnly        bool          `xor:"only" help:"Measure only the live readings."`
 	Expressions     bool          `xor:"only" help:"Measure only PromQL expressions over the whole federation, of running_jobs and free_cpus."`
 	Wide            int           `xor:"only" placeholder:"SERIES" help:"Measure series with labels: so many on each machine, and a batch system's at each site."`
-	Sites           int           `help:"Number of sites (default: one for every 133 machines)."`
+	Sites           int           `help:"Number of sites (default: one for every 133 machines; with --exporters, ten at most)."`
 	LiveFor         time.Duration `default:"10s" help:"How long live readings are timed, after half as long to warm up (default: ${default})."`
 	MixFor          time.Duration `default:"20s" help:"How long the mix of questions is asked (default: ${default})."`
 	CPUs            bench.CPUs    `name:"cpus" placeholder:"0-7" help:"Confine each store to these CPUs, and this program to the others."`
-	Data            string        `type:"existingdir" placeholder:"DIR" help:"Where each store keeps its data while it is measured (default: the temporary folder)."`
-	Port            uint16        `default:"7800" help:"First of the six ports that the stores take; 0 for any (default: ${default})."`
+	Data            string        `type:"existingdir" placeholder:"DIR" help:"Where each store keeps its data while it is measured (default: the temporary folder). With --exporters, the data stays there for later runs."`
+	Port            uint16        `default:"7800" help:"First of the seven ports that the stores take; 0 for any (default: ${default})."`
 	Program         string        `type:"existingfile" placeholder:"FILE" help:"The lacuna program that the nodes run (default: this one)."`
 	NoHolds         bool          `help:"Declare no holds, and ask for no level."`
+
+	Dashboards dashboardsFlags `embed:"" group:"Exporters"`
 }
 
 func (b *benchPeersCmd) stores() ([]peers.Peer, error) {
@@ -82,6 +85,10 @@ func (b *benchPeersCmd) Run(ctx context.Context, console *Console) (differences 
 	if err := b.CPUs.Avoid(); err != nil {
 		return err
 	}
+	if b.Dashboards.Exporters {
+		return b.runDashboards(ctx, console, stores)
+	}
+	b.Machines = cmp.Or(b.Machines, 4000)
 	start := time.Now().UnixMilli()/sim.Day*sim.Day - peers.History - sim.Day
 	if b.Expressions {
 		config := sim.Config{Seed: b.Seed, Machines: b.Machines, Sites: b.Sites}

@@ -28,7 +28,7 @@ const clickHouseConfig = `<yandex>
 func ClickHouse(target string) Peer {
 	return Peer{Name: "clickhouse", copies: copiesOf(target), open: func(ctx context.Context, s setting) (store, error) {
 		c := &clickHouse{setting: s, base: target}
-		if !isAddress(target) {
+		if !IsAddress(target) {
 			c.base = "http://" + s.address.String()
 			config := s.dir + ".xml"
 			if err := os.WriteFile(config, fmt.Appendf(nil, clickHouseConfig, s.address.Port, html.EscapeString(s.dir), s.cpus.Count()), 0o600); err != nil {

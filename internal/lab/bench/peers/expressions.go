@@ -139,5 +139,5 @@ func (c Comparison) timeExpression(
 
 func (l *lacuna) api() promAPI {
 	urls := l.local.URLs()
-	return promAPI{base: urls[l.turn.Add(1)%uint64(len(urls))], levels: !l.f.NoHolds}
+	return promAPI{base: urls[l.turn.Add(1)%uint64(len(urls))], levels: l.f != nil && !l.f.NoHolds}
 }

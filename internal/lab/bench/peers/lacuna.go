@@ -52,6 +52,9 @@ type lacuna struct {
 }
 
 func (l *lacuna) declare(ctx context.Context) error {
+	if l.f == nil {
+		return nil
+	}
 	if l.wide != nil {
 		return l.wide.Declare(ctx, l.client)
 	}

@@ -36,14 +36,15 @@ func (p Peer) with(ctx context.Context, s setting, use func(store) error) error 
 
 // setting is where and on what a store runs.
 type setting struct {
-	f       *sim.Federation
-	wide    *sim.Wide // its exporters, if they take the place of its streams
-	metric  string
-	dir     string
-	cpus    bench.CPUs
-	port    int          // the first of a cluster's ports, or 0 for any
-	address *net.TCPAddr // a single server's
-	live    bool         // it is started for the live readings
+	f        *sim.Federation // nil if the store takes the series of package exporters
+	wide     *sim.Wide       // its exporters, if they take the place of its streams
+	metric   string
+	dir      string
+	cpus     bench.CPUs
+	port     int          // the first of a cluster's ports, or 0 for any
+	address  *net.TCPAddr // a single server's
+	live     bool         // it is started for the live readings
+	unmerged bool         // a peer is not made to merge its files
 }
 
 // store is a running Peer.

@@ -23,12 +23,12 @@ import (
 // patience is how long a server has to start or to stop.
 const patience = 5 * time.Minute
 
-// isAddress tells the address of a running server from the name of a program.
-func isAddress(target string) bool { return strings.Contains(target, "://") }
+// IsAddress tells the address of a running server from the name of a program.
+func IsAddress(target string) bool { return strings.Contains(target, "://") }
 
 // copiesOf returns Peer.copies for a store that keeps one copy.
 func copiesOf(target string) int {
-	if isAddress(target) {
+	if IsAddress(target) {
 		return 0
 	}
 	return 1

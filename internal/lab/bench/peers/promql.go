@@ -25,7 +25,7 @@ func Prometheus(target string) Peer {
 	// Its head refuses what is more than an hour behind the newest sample.
 	return Peer{Name: "prometheus", copies: copiesOf(target), window: sim.Hour / 2, open: func(ctx context.Context, s setting) (store, error) {
 		p := &promQL{setting: s, base: target}
-		if isAddress(target) {
+		if IsAddress(target) {
 			return p, nil
 		}
 		p.base = "http://" + s.address.String()
@@ -38,8 +38,11 @@ func Prometheus(target string) Peer {
 // VictoriaMetrics is a single-node victoria-metrics program, or the address of an empty server.
 func VictoriaMetrics(target string) Peer {
 	return Peer{Name: "victoriametrics", copies: copiesOf(target), open: func(ctx context.Context, s setting) (store, error) {
-		p := &promQL{setting: s, base: target, maintenance: []string{"/internal/force_flush", "/internal/force_merge"}}
-		if isAddress(target) {
+		p := &promQL{setting: s, base: target, maintenance: []string{"/internal/force_flush"}}
+		if !s.unmerged {
+			p.maintenance = append(p.maintenance, "/internal/force_merge")
+		}
+		if IsAddress(target) {
 			return p, nil
 		}
 		p.base = "http://" + s.address.String()
