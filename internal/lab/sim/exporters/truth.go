@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/chunks"
 )
 
 var upShape = shape{metric: "up", kind: up}
@@ -74,7 +75,7 @@ func (w *World) Select(matchers ...*labels.Matcher) (found []storage.Series) {
 				continue
 			}
 			found = append(found, &storage.SeriesEntry{Lset: own, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
-				return &iterator{Iterator: chunkenc.NewNopIterator(), track: t.track(i), left: t.moments, at: math.MinInt64}
+				return storage.NewListSeriesIterator(t.history(i))
 			}})
 		}
 	}
@@ -104,36 +105,31 @@ func (s *seriesSet) Next() bool {
 	return true
 }
 
-type iterator struct {
-	chunkenc.Iterator // an empty one, for histograms and errors
-	track
-	left  []moment
-	at    int64
-	value float64
-}
-
-func (it *iterator) At() (int64, float64) { return it.at, it.value }
-
-func (it *iterator) AtT() int64 { return it.at }
-
-func (it *iterator) Next() chunkenc.ValueType {
-	for len(it.left) > 0 {
-		m := &it.left[0]
-		it.left = it.left[1:]
-		at, v, stored := it.sample(m)
+// history plays a target's series number i from its beginning.
+func (t *Target) history(i int) history {
+	all, track := make(history, 0, len(t.moments)), t.track(i)
+	for k := range t.moments {
+		at, v, stored := track.sample(&t.moments[k])
 		if stored {
-			it.at, it.value = at, v
-			return chunkenc.ValFloat
+			all = append(all, sample{at: at, value: v})
 		}
 	}
-	return chunkenc.ValNone
+	return all
 }
 
-func (it *iterator) Seek(t int64) chunkenc.ValueType {
-	for it.at < t {
-		if it.Next() == chunkenc.ValNone {
-			return chunkenc.ValNone
-		}
-	}
-	return chunkenc.ValFloat
+// history is a [storage.Samples].
+type history []sample
+
+func (h history) Get(i int) chunks.Sample { return &h[i] }
+func (h history) Len() int                { return len(h) }
+
+type sample struct {
+	chunks.Sample // nil, since nothing asks a float for its histogram
+	at            int64
+	value         float64
 }
+
+func (s *sample) T() int64                 { return s.at }
+func (s *sample) ST() int64                { return 0 }
+func (s *sample) F() float64               { return s.value }
+func (s *sample) Type() chunkenc.ValueType { return chunkenc.ValFloat }
