@@ -46,9 +46,10 @@ type benchFullCmd struct {
 	RigFlags
 	Mix          []bench.Mix   `default:"levels,over" enum:"levels,over" help:"Kinds of question, each on a copy of its own (default: ${default})."`
 	Steps        []bench.Step  `default:"costs,storm,other-data,cuts,standing" enum:"costs,storm,other-data,cuts,standing" help:"What to measure (default: ${default})."`
-	LevelRate    uint16        `help:"Level questions a second in the storm (default: 700, or 560 on three nodes)."`
-	OverRate     uint16        `help:"The same for over questions (default: 400, or 320)."`
+	LevelRate    uint16        `help:"Level questions a second in the storm (default: 1750, or 1400 on three nodes)."`
+	OverRate     uint16        `help:"The same for over questions (default: 562, or 450)."`
 	StandingRate uint16        `help:"Rules and panels a second in the standing mix (default: 2000, or 1000)."`
+	LoseZone     bool          `help:"In the standing mix, kill all nodes of one of the three zones, and not just one node."`
 	Schedulers   uint16        `help:"Programs that wait for the backlog during the storm, each with one question a minute."`
 	LoadOnly     bool          `help:"Load what the steps need, and measure nothing."`
 	Duration     time.Duration `default:"75s" group:"For a trial" help:"Length of the storm, and of the standing mix (default: ${default})."`
@@ -68,7 +69,7 @@ func (b *benchFullCmd) Run(ctx context.Context, console *Console) error {
 	full := bench.Full{
 		Rig: b.rig(console), Mixes: b.Mix, Steps: b.Steps, Warmup: b.Warmup, Duration: b.Duration, Count: int(b.Count),
 		Rates: map[bench.Mix]float64{bench.LevelMix: float64(b.LevelRate), bench.OverMix: float64(b.OverRate), bench.StandingMix: float64(b.StandingRate)},
-		Seed:  b.Questions, LoadOnly: b.LoadOnly, Schedulers: int(b.Schedulers),
+		Seed:  b.Questions, LoadOnly: b.LoadOnly, LoseZone: b.LoseZone, Schedulers: int(b.Schedulers),
 	}
 	wrong, err := full.Run(ctx, console.Out)
 	return errors.Join(err, wrongCount(wrong))

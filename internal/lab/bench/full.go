@@ -47,6 +47,8 @@ type Full struct {
 	Seed  uint64
 	// Schedulers are those of the storm.
 	Schedulers int
+	// LoseZone has the standing mix lose a whole zone, in place of one node.
+	LoseZone bool
 	// LoadOnly only loads what the steps need.
 	LoadOnly bool
 

@@ -89,11 +89,11 @@ func TestARateCountsOnlyIfItWasTriedAndNothingFailed(t *testing.T) {
 		err            error
 		verdict, waits string
 	}{
-		{800, time.Millisecond, nil, "met", "met"},
-		{560, time.Millisecond, nil, "must met, goal not tried", "met"},
-		{560, time.Second, nil, "must met, goal not tried", "missed at this rate; the must needs a run at 320"},
-		{560, time.Millisecond, errors.New("refused"), "MISSED", "missed at this rate; the must needs a run at 320"},
-		{320, time.Second, nil, "not tried", "MISSED"},
+		{2400, time.Millisecond, nil, "met", "met"},
+		{1600, time.Millisecond, nil, "must met, goal not tried", "met"},
+		{1400, time.Second, nil, "must met, goal not tried", "missed at this rate; the must needs a run at 900"},
+		{1400, time.Millisecond, errors.New("refused"), "MISSED", "missed at this rate; the must needs a run at 900"},
+		{900, time.Second, nil, "not tried", "MISSED"},
 	} {
 		r := &Record{Mix: LevelMix, Rate: c.rate, Duration: time.Minute}
 		r.add(Light, 0, c.took, "", c.err)

@@ -17,22 +17,23 @@ func (b bar) times(scale float64) bar { return bar{b.must * scale, b.goal * scal
 // The headline's goals on six nodes.
 var (
 	// rateBars are questions a second of which none fails, and waitRateBars those at which the waits meet their goals.
-	rateBars     = map[Mix]bar{LevelMix: {700, 1000}, OverMix: {400, 600}}
-	waitRateBars = map[Mix]bar{LevelMix: {400, 700}, OverMix: {200, 300}}
+	rateBars     = map[Mix]bar{LevelMix: {1750, 3000}, OverMix: {562.5, 1125}}
+	waitRateBars = map[Mix]bar{LevelMix: {1125, 2000}, OverMix: {375, 750}}
 	// In milliseconds of processor time.
-	cpuBars  = map[Mix]bar{LevelMix: {21, 12}, OverMix: {33, 20}}
-	smallBar = bar{2, 1.2}
+	cpuBars  = map[Mix]bar{LevelMix: {9.4, 5.2}, OverMix: {26, 13.6}}
+	smallBar = bar{1.4, 0.94}
 
 	standingRateBar = bar{2000, 5000}
 	// unlikeBar is what a level question costs about relayed data, or across terms, over its cost about plain streams.
 	unlikeBar = bar{1.5, 1.2}
 
 	restartedBar, coldBar = bar{1.1, 1.1}, bar{1.8, 1.3}
-	memoryBar             = bar{3, 2} // GiB
-	diskBar               = bar{diskMust, 0.56}
+	memoryBar             = bar{2.5, 2} // GiB
+	diskBar               = bar{0.68, 0.57}
 )
 
-const diskMust = 0.60 // bytes a reading
+// diskAllowed is the disk that a load is given for a reading, in bytes.
+const diskAllowed = 0.60
 
 // scales returns what the goals for rates and for processor time are multiplied by. Three nodes lose a third of their
 // cores with one, and their questions are half as wide.

@@ -81,6 +81,14 @@ func (l *Local) PIDs() []int {
 // victim is the node that faults strike.
 func (l *Local) victim() *localcluster.Node { return l.Nodes[1] }
 
+// victimsZone lists the nodes of the victim's zone, in a cluster with a zone for each replica.
+func (l *Local) victimsZone() (nodes []*localcluster.Node) {
+	for i := 1; i < len(l.Nodes); i += replicas {
+		nodes = append(nodes, l.Nodes[i])
+	}
+	return nodes
+}
+
 // Restart starts nodes again, as after a crash, and returns how long the cluster took to be ready.
 func (l *Local) Restart(ctx context.Context, nodes ...*localcluster.Node) (time.Duration, error) {
 	for _, n := range nodes {

@@ -58,12 +58,12 @@ type content struct {
 }
 
 var (
-	fiveMetrics = content{name: "five-metrics", metrics: sim.Metrics, mostDays: 1 << 16, bytes: 5 * diskMust}
+	fiveMetrics = content{name: "five-metrics", metrics: sim.Metrics, mostDays: 1 << 16, bytes: 5 * diskAllowed}
 	// The other kinds of data have archives of their own, so that the headline's stays as it is defined.
 	otherData   = content{name: "other-data", metrics: []sim.Metric{sim.RunningJobs, sim.RelayedJobs, sim.Utilisation}, mostDays: 8, bytes: 10}
-	secondTerms = content{name: "second-terms", metrics: []sim.Metric{sim.RunningJobs}, mostDays: 8, bytes: diskMust, terms: true}
+	secondTerms = content{name: "second-terms", metrics: []sim.Metric{sim.RunningJobs}, mostDays: 8, bytes: diskAllowed, terms: true}
 	// lastWeek is small enough for six nodes on a disk that has room for the headline's three.
-	lastWeek = content{name: "last-week", metrics: sim.Metrics, mostDays: 8, bytes: 5 * diskMust}
+	lastWeek = content{name: "last-week", metrics: sim.Metrics, mostDays: 8, bytes: 5 * diskAllowed}
 )
 
 func (c content) among(others []content) bool {
@@ -250,7 +250,7 @@ func (r *Rig) load(ctx context.Context, c content) error {
 }
 
 func (r *Rig) start(ctx context.Context, dir string, cpus CPUs) (*Local, error) {
-	return StartLocal(ctx, localcluster.Config{Program: r.Program, Nodes: r.Nodes, Dir: dir, BasePort: r.Port}, cpus, r.groups)
+	return StartLocal(ctx, localcluster.Config{Program: r.Program, Nodes: r.Nodes, Zones: replicas, Dir: dir, BasePort: r.Port}, cpus, r.groups)
 }
 
 // archive is a running copy of a kept archive.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
 
@@ -24,15 +25,18 @@ const (
 	// A write of late readings is sent every lateEvery, with an hour's losses of lateMachines machines.
 	lateEvery, lateMachines = 50 * time.Millisecond, 64
 	changeEvery             = time.Second
+	// shareWithoutAZone is how much of the rate's goal stays while a zone is lost.
+	shareWithoutAZone = 0.6
 )
 
 // standingRun asks rules and panels again and again, while live readings arrive, late ones fill old holes, an
-// administrator changes machines, and a node is dead for the middle third of the time.
+// administrator changes machines, and some nodes are dead for the middle third of the time.
 type standingRun struct {
 	*archive
 	askers, sources *client.Client
 	diary           *sim.Diary
 	seed            uint64
+	victims         []*localcluster.Node
 	// Questions are asked from start, and measured from begin to end.
 	start, begin, end time.Time
 
@@ -49,11 +53,18 @@ type claimed struct {
 
 func (f *Full) measureStanding(ctx context.Context, out io.Writer, a *archive) error {
 	rateBar := standingRateBar.times(float64(f.Nodes) / float64(wholeSize.Nodes))
+	if f.LoseZone {
+		rateBar.goal *= shareWithoutAZone
+	}
 	rate := f.Rates[StandingMix]
 	if rate == 0 {
 		rate = rateBar.must
 	}
-	r, err := a.runStanding(ctx, rate, 3*f.Warmup, f.Duration, f.Seed, f.Log)
+	victims := []*localcluster.Node{a.victim()}
+	if f.LoseZone {
+		victims = a.victimsZone()
+	}
+	r, err := a.runStanding(ctx, victims, rate, 3*f.Warmup, f.Duration, f.Seed, f.Log)
 	if err != nil {
 		return err
 	}
@@ -84,8 +95,8 @@ func (f *Full) measureStanding(ctx context.Context, out io.Writer, a *archive) e
 }
 
 // runStanding loads the archive up to the present, runs the standing mix, and checks a cell of every answer.
-func (a *archive) runStanding(ctx context.Context, rate float64, warmup, duration time.Duration, seed uint64, log Log) (_ *Record, err error) {
-	r := &standingRun{archive: a, seed: seed}
+func (a *archive) runStanding(ctx context.Context, victims []*localcluster.Node, rate float64, warmup, duration time.Duration, seed uint64, log Log) (_ *Record, err error) {
+	r := &standingRun{archive: a, seed: seed, victims: victims}
 	r.record = Record{Federation: describe(a.federation), Mix: StandingMix, Duration: duration, Rate: rate, JSON: a.config.JSON}
 	if r.askers, err = NewMeteredClient(a.config); err != nil {
 		return nil, err
@@ -106,7 +117,7 @@ func (a *archive) runStanding(ctx context.Context, rate float64, warmup, duratio
 
 	restoreThreads := spareThreads()
 	group, running := errgroup.WithContext(ctx)
-	for _, part := range []func(context.Context) error{r.ask, r.fillHoles, r.administer, r.failNode} {
+	for _, part := range []func(context.Context) error{r.ask, r.fillHoles, r.administer, r.failNodes} {
 		group.Go(func() error { return part(running) })
 	}
 	group.Go(func() error {
@@ -235,8 +246,8 @@ func (r *standingRun) administer(ctx context.Context) error {
 	})
 }
 
-// failNode keeps a node dead for the middle third of the run, and notes what the processes use.
-func (r *standingRun) failNode(ctx context.Context) error {
+// failNodes keeps the victims dead for the middle third of the run, and notes what the processes use.
+func (r *standingRun) failNodes(ctx context.Context) error {
 	if err := sleep.Until(ctx, r.begin); err != nil {
 		return err
 	}
@@ -248,13 +259,19 @@ func (r *standingRun) failNode(ctx context.Context) error {
 		noteUse(&r.record)
 		r.record.OwnCores = (CPUSeconds(self) - before) / r.record.Duration.Seconds()
 		r.record.FaultAt, r.record.LaterFaults = third, []time.Duration{2 * third}
-		r.record.Fault = fmt.Sprintf("%s is dead from %.0f s to %.0f s", r.victim().Name, third.Seconds(), 2*third.Seconds())
+		r.record.Fault = fmt.Sprintf("%d of the nodes dead from %.0f s to %.0f s", len(r.victims), third.Seconds(), 2*third.Seconds())
 	}()
 	if err := sleep.Until(ctx, r.begin.Add(third)); err != nil {
 		return err
 	}
-	r.victim().Kill()
-	if err := errors.Join(sleep.Until(ctx, r.begin.Add(2*third)), r.victim().Restart()); err != nil {
+	for _, n := range r.victims {
+		n.Kill()
+	}
+	err := sleep.Until(ctx, r.begin.Add(2*third))
+	for _, n := range r.victims {
+		err = errors.Join(err, n.Restart())
+	}
+	if err != nil {
 		return err
 	}
 	return sleep.Until(ctx, r.end)

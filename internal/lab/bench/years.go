@@ -28,7 +28,7 @@ func (y *Years) Run(ctx context.Context, out io.Writer) (wrong int, err error) {
 	var contents []content
 	for _, days := range []int{wholeSize.Days, y.Days} {
 		name := fmt.Sprintf("%d-days-of-%d-by-%d-on-%d", days, y.Machines, len(y.Metrics), y.Nodes)
-		contents = append(contents, content{name: name, metrics: y.Metrics, mostDays: days, bytes: float64(len(y.Metrics)) * diskMust})
+		contents = append(contents, content{name: name, metrics: y.Metrics, mostDays: days, bytes: float64(len(y.Metrics)) * diskAllowed})
 	}
 	err = y.with(ctx, contents, func() error {
 		var heaps [2]float64

@@ -30,6 +30,8 @@ type Config struct {
 	// BasePort is the first of 2×Nodes ports: those for HTTP, then those for
 	// peers. Zero takes free ports.
 	BasePort int
+	// Zones, if set, is how many failure zones there are. Node i is in the zone i mod Zones.
+	Zones int
 	// Args are added to every node's "serve" command line.
 	Args []string
 	// Wrap, if set, returns a command to run node i under, such as taskset.
@@ -79,6 +81,9 @@ func Start(cfg Config) (*Cluster, error) {
 		}
 		n.Command = append(n.Command, cfg.Program, "serve", "--name", n.Name, "--data", n.Dir,
 			"--listen", addresses[i], "--peer-listen", addresses[cfg.Nodes+i], "--peers", strings.Join(peers, ","))
+		if cfg.Zones > 0 {
+			n.Command = append(n.Command, "--zone", "z"+strconv.Itoa(i%cfg.Zones+1))
+		}
 		n.Command = append(n.Command, cfg.Args...)
 		if err := n.Restart(); err != nil {
 			return nil, errors.Join(err, c.Stop())
