@@ -15,6 +15,19 @@ We began 1,000 seeds from 8200001 on, at d8f7a842, with schedule 1. They ran in 
 
 No seed reported a lost reading. A failure ends its seed, so later actions of these lists may be unplayed. Only the two wrong answers were played again.
 
+## Traced afterwards
+
+Each list was shortened at d8f7a842, and its log read.
+
+| seed | what is left of its list | verdict |
+|---|---|---|
+| 8200426 | a target gets another label, and the relay an old spool | It lacked a reading, which [waited in the spool](bugs/old-spool-lacks-stale-markers.md) for a mend that the world's operator never gave |
+| 8200882 | a restore after a shorter retention | It passes now that the operator gives `--skip-expired`. That is only after the retention was shortened |
+| 8200566 | a wait for an instant 1.4 s ahead, whose subquery reads only earlier time | **Mended**, and no kin of the new site's list. No result is exact before its instant, but the waiter knew only the ends of the ranges that were read. With a hole that made no difference it waited to its limit, and with none it gave up at once. The evaluation now tells it the instant |
+| 8200642, 8200807 | another label, or another site, before a planned term | The row of `labels-before-a-planned-term-get-a-stand-in.list`, which now names the site too. Both lists also lose the cluster, since only then does the world look for stand-ins |
+| 8200579 | a label and then a site at a full quota | The row of `labels-refused-twice-get-a-stand-in.list` |
+| 8200887 | `start a3`, `fleet 4`, `flag-site a3 ayr` | The very lines of `move-before-first-reply-splits-machine.list` |
+
 ## A stream that misses an ended term
 
 The sender loses a machine's samples, but for their `up` and count. Another machine of that job delivers the plain `--metric`, so this is not the listed case in which a whole job is lost.
