@@ -165,6 +165,9 @@ func (d *declarer) amendments(source *Source, lives []life) map[int]client.Strea
 		}
 		if stream.Waiting = stranded[lives[i].term]; i == 0 {
 			early := d.reachBack(source)
+			if early.History != nil && *early.History < lives[0].seam && !source.isAside() { // a history holds only in terms that have the stream
+				early.Waiting = early.History
+			}
 			stream.History, stream.Waiting = early.History, cmp.Or(early.Waiting, stream.Waiting)
 		}
 		if stream != (client.Stream{}) {

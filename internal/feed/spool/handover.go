@@ -23,7 +23,8 @@ type handover struct {
 	ending, beginning []string
 }
 
-// cededIn returns the time from when a target answers for a plain source's metric until its stream does.
+// cededIn returns the time from when a target answers for a plain source's metric until its stream does. The target may have
+// stopped answering before then, as after other selectors or a restore.
 func (s *Source) cededIn(terms []client.Machine) (ceded []model.Span) {
 	open := false
 	for i := 0; i < len(terms) && s.target == nil && !s.isAside(); i++ {
@@ -45,6 +46,15 @@ func (s *Source) cededIn(terms []client.Machine) (ceded []model.Span) {
 	return ceded
 }
 
+// cededAt returns the ceded span that contains time t, or an empty one.
+func (s *Source) cededAt(t int64) model.Span {
+	at := slices.IndexFunc(s.ceded, func(in model.Span) bool { return in.Contains(t) })
+	if at < 0 {
+		return model.Span{}
+	}
+	return s.ceded[at]
+}
+
 // awaitsHandover tells whether a plain source can count only in a new term.
 func (s *Source) awaitsHandover() bool {
 	return len(s.ceded) > 0 && s.ceded[len(s.ceded)-1].To == model.Forever
@@ -53,7 +63,7 @@ func (s *Source) awaitsHandover() bool {
 // isCeded tells whether an entry lies where a target answers for its metric, for good.
 func (s *Source) isCeded(e entry) bool {
 	return (s.Start != 0 || s.neverBegins) && s.heldFrom == 0 && !s.awaitsSpell(e) && (!e.isInquiry() || s.waiting == s.inquiring) &&
-		slices.ContainsFunc(s.ceded, func(in model.Span) bool { return in.From <= e.last() && e.last() < in.To })
+		!s.cededAt(e.last()).Empty()
 }
 
 func (s *Source) hasEnded() bool {

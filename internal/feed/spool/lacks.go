@@ -37,11 +37,30 @@ func (d *declarer) lacks(source *Source, grades grade) []listings.Lack {
 		if seen.grade&grades == 0 {
 			continue
 		}
-		for _, part := range without(seen.Span, source.ceded) {
-			asked = append(asked, listings.Sighting{Span: part, Name: source.Metric, Target: seen.target.declaration(), Lived: seen.grade == unsaved})
+		if seen.grade == due { // readings stay due until the stream has taken over
+			seen.To = max(seen.To, source.cededAt(seen.To-1).To)
+		}
+		asked = append(asked, listings.Sighting{Span: seen.Span, Name: source.Metric, Target: seen.target.declaration(), Lived: seen.grade == unsaved})
+	}
+	return d.afterTargets(source, listings.Uncovered(asked, d.known[source.Machine], max(d.expired, 1)))
+}
+
+// afterTargets cuts the lacks before a term to the time after a target last answered for the source's metric. A tail lasts until
+// its term, and would count the metric twice beside a target.
+func (d *declarer) afterTargets(source *Source, lacks []listings.Lack) []listings.Lack {
+	for _, ceded := range source.ceded {
+		whole := listings.Sighting{Span: ceded, Name: source.Metric, Lived: true}
+		for _, answered := range listings.Uncovered([]listings.Sighting{whole}, d.known[source.Machine], 1) {
+			for i := range lacks {
+				l := &lacks[i]
+				isBefore := l.Kind == listings.BeforeStart || l.Kind == listings.BeforeTerm
+				if answered.Kind == listings.Ceded && isBefore && answered.From < timeOf(l.Term).From {
+					l.From = max(l.From, answered.To)
+				}
+			}
 		}
 	}
-	return listings.Uncovered(asked, d.known[source.Machine], max(d.expired, 1))
+	return slices.DeleteFunc(lacks, func(l listings.Lack) bool { return l.Empty() })
 }
 
 // firstOwed returns the first time in a span from which a source must be declared, or zero.
@@ -69,20 +88,16 @@ func (d *declarer) reachBack(source *Source) (stream client.Stream) {
 	return stream
 }
 
-// strandings returns when the machine first ran in the stretch before each term, by term. Before a stream's first term, it is
-// enough that readings were due.
+// strandings returns when the machine first ran in the stretch before each term, by term. Before a stream's first term, and
+// before one in which it takes over, it is enough that readings were due.
 func (d *declarer) strandings(source *Source) map[int]*int64 {
 	byTerm := map[int]*int64{}
 	for _, l := range d.lacks(source, due|unsaved) {
-		if l.Kind != listings.BeforeTerm || !l.Lived && l.Term.Term != livesOf(d.known[source.Machine], source.Metric)[0].term {
+		if l.Kind != listings.BeforeTerm {
 			continue
 		}
-		for _, ceded := range source.ceded { // a tail there would count the metric twice
-			if ceded.From < timeOf(l.Term).From {
-				l.From = max(l.From, ceded.To)
-			}
-		}
-		if !l.Empty() {
+		isFirst := l.Term.Term == livesOf(d.known[source.Machine], source.Metric)[0].term
+		if l.Lived || isFirst || !source.cededAt(l.From).Empty() {
 			byTerm[l.Term.Term] = new(min(l.From, *cmp.Or(byTerm[l.Term.Term], &l.From)))
 		}
 	}
@@ -127,7 +142,8 @@ func (d *declarer) confirmSightings(source *Source) {
 		return
 	}
 	awaitsTerm := d.ranAfterEnd(source) != 0 && !source.double && source.successor == 0
+	awaitsTail := d.takesOver(source) || len(d.strandings(source)) > 0 || d.firstOwed(source, model.Always) != 0
 	source.unsee(func(seen sighting) bool {
-		return (seen.grade == due || seen.grade == unsaved && !awaitsTerm) && slices.Contains(d.sighted[source.id], seen)
+		return (seen.grade == due && !awaitsTail || seen.grade == unsaved && !awaitsTerm) && slices.Contains(d.sighted[source.id], seen)
 	})
 }

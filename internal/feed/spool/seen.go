@@ -56,10 +56,10 @@ func (s *Source) see(next sighting) {
 	}
 }
 
-// mayJoin tells whether the time between two like sightings may pass for theirs. It may not if a retirement could lie in it, or
-// another target does.
+// mayJoin tells whether the time between two like sightings may pass for theirs. Only scrapes and refusals may, since a retirement
+// or a handover could lie in that time. They may not if another target lies in it.
 func (s *Source) mayJoin(a, b sighting) bool {
-	return a.grade != unsaved && !slices.ContainsFunc(s.seen, func(other sighting) bool {
+	return a.grade&(due|unsaved) == 0 && !slices.ContainsFunc(s.seen, func(other sighting) bool {
 		return other.grade == a.grade && !other.isLike(a) && min(a.To, b.To) <= other.From && other.From < max(a.From, b.From)
 	})
 }
@@ -152,6 +152,7 @@ func (s *Spool) noteUnsaved(source *Source, e entry) {
 // archive loses it. Unlike Ran, it brings no retired machine back.
 func (tx *Tx) Due(s *Source, t int64) {
 	s.see(sighting{Span: s.slotAt(earliest(s.Start, t)), grade: due})
+	s.see(sighting{Span: s.slotAt(t), grade: due}) // the stream may have ended at a handover since its start
 	if tx.spool.unsettled[s] = true; t < s.Start {
 		tx.spool.redeclare(s)
 	}

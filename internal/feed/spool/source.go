@@ -171,7 +171,7 @@ type Source struct {
 	stranded []model.Span
 	// unwanted is the time after an administrator has ended the stream.
 	unwanted []span
-	// ceded is the time in which a target answers for its metric; see handover.go.
+	// ceded is the time in which its metric has been handed to a target; see handover.go.
 	ceded []model.Span
 	// neverBegins says that the caller has dropped the stream before it could take over, so that it is never declared.
 	neverBegins bool
