@@ -34,7 +34,7 @@ The sender loses a machine's samples, but for their `up` and count. Another mach
 The relay is restarted, and 25 s later gets another sum, which begins a new term. The samples come again 3 s after that.
 
 The stream is then in the second term only, with a history from the machine's start. The first term has no such stream, so its totals are complete without the machine.
-The answer was still wrong over 30 s after the healing began. [The list](../internal/lab/chaos/testdata/open/lost-first-samples-miss-an-ended-term.list) was shortened by hand.
+The answer was still wrong over 30 s after the healing began. [The list](../internal/lab/chaos/testdata/lost-first-samples-miss-an-ended-term.list) was shortened by hand.
 
 | variant of the short list, each played once | result |
 |---|---|
@@ -44,3 +44,5 @@ The answer was still wrong over 30 s after the healing began. [The list](../inte
 | 45 s for 3 s before the healing | sound |
 
 Our guess is `reachBack` in the spool's `lacks.go`. It gives the stream a history, which the catalog applies only to terms that have the stream. We did not find out why the first restart matters.
+
+The guess was right, and [that bug](bugs/lost-first-samples-miss-an-ended-term.md) is fixed. The guess about 8200458 was wrong: see [its cause](bugs/lost-samples-after-a-target-has-left.md).
