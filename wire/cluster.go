@@ -71,6 +71,10 @@ type Node struct {
 	Bytes int64 `json:"bytes,omitempty"`
 	// Unconverted is how much of that is in an earlier format, which slows questions until it is converted.
 	Unconverted int64 `json:"unconverted,omitempty"`
+	// Free is the bytes that are left on its disk.
+	Free *int64 `json:"free,omitempty"`
+	// DaysLeft is how many whole days that lasts, if the disk is filling. The rate is known an hour after the node's start.
+	DaysLeft *int64 `json:"days_left,omitempty"`
 }
 
 // Shard is a share of the machines, kept by three nodes.

@@ -1506,6 +1506,8 @@ components:
               reason: {type: string, description: What a node that is not ready waits for.}
               bytes: {$ref: "#/components/schemas/Count"}
               unconverted: {$ref: "#/components/schemas/Count"}
+              free: {type: integer, format: int64, minimum: 0, description: The bytes that are left on its disk.}
+              days_left: {type: integer, format: int64, minimum: 0, description: "How many whole days that lasts, if the disk is filling. The rate is known an hour after the node's start."}
         shards:
           type: array
           items:

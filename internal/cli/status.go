@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -116,9 +117,11 @@ func writeNodes(out io.Writer, format string, cluster *client.Cluster) error {
 			short[name]++
 		}
 	}
-	s := newSheet(out, format, "node", "state", "zone", "shards", "serving", "disk", "reason", "version")
+	s := newSheet(out, format, "node", "state", "zone", "shards", "serving", "disk", "reason", "version", "free", "days_left")
 	for _, n := range cluster.Nodes {
-		s.row(s.text(n.Name), s.text(n.State), s.text(n.Zone), itoa(held[n.Name]), itoa(held[n.Name]-short[n.Name]), s.size(n.Bytes), s.text(n.Reason), s.text(n.Version))
+		free := optional(n.Free, func(bytes int64) string { return cmp.Or(s.size(bytes), "0") })
+		s.row(s.text(n.Name), s.text(n.State), s.text(n.Zone), itoa(held[n.Name]), itoa(held[n.Name]-short[n.Name]), s.size(n.Bytes),
+			s.text(n.Reason), s.text(n.Version), free, optional(n.DaysLeft, itoa))
 	}
 	return s.flush()
 }

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // Expiry must save a horizon, a floor and a manifest before it can delete, and the disks of a cluster
@@ -23,14 +23,9 @@ const (
 // holdRoom keeps the reserve in proportion to the node's data, and notes what room is left.
 func (n *Node) holdRoom() error {
 	for failed := false; ; {
-		var stored int64
-		for _, s := range n.shardStatus() {
-			stored += s.Bytes
-		}
-		if free, err := n.freeBytes(); err == nil {
-			n.room.note(time.Now(), free, stored)
-		}
-		err := n.reserve.Hold(min(leastReserve+stored/reserveShare, mostReserve))
+		use := n.diskUse()
+		n.room.note(time.Now(), use)
+		err := n.reserve.Hold(min(leastReserve+use.stored/reserveShare, mostReserve))
 		if err != nil && !failed && !vfs.IsFull(err) {
 			n.log.Warn("cannot hold room back on the disk, and will try again", "error", err)
 		}
@@ -42,10 +37,47 @@ func (n *Node) holdRoom() error {
 
 var freeDesc = prometheus.NewDesc("lacuna_disk_free_bytes", "The room left on the disk of the data folder.", nil, nil)
 
+// freeBytes is zero while the disk refuses writes for lack of room, as under a quota that the file system's figure leaves out.
 func (n *Node) freeBytes() (int64, error) {
-	var disk unix.Statfs_t
-	err := unix.Statfs(n.cfg.Dir, &disk)
-	return int64(disk.Bavail * uint64(disk.Bsize)), err
+	r := n.replica.Load()
+	if r != nil && vfs.IsFull(r.DiskError()) {
+		return 0, nil
+	}
+	return n.reads.Free(n.cfg.Dir)
+}
+
+// unknownRoom is the free bytes of a disk that does not tell. If it is full, that shows in a failed write.
+const unknownRoom = math.MaxInt64
+
+// diskUse is the bytes that are free on the node's disk, that its shards hold, and that are yet to be converted.
+type diskUse struct {
+	free, stored, unconverted int64
+	// serving has the bytes of each shard that the node holds whole.
+	serving map[int]int64
+}
+
+func (n *Node) diskUse() diskUse {
+	u := diskUse{serving: map[int]int64{}}
+	for _, s := range n.shardStatus() {
+		u.stored, u.unconverted = u.stored+s.Bytes, u.unconverted+s.OldBytes
+		if s.Serving {
+			u.serving[s.Shard] = s.Bytes
+		}
+	}
+	var err error
+	u.free, err = n.freeBytes()
+	if err != nil {
+		u.free = unknownRoom
+	}
+	return u
+}
+
+// disk tells the inventory what room the replicas have. Until they are open, their own size is not known.
+func (n *Node) disk() placement.Disk {
+	if n.replica.Load() == nil {
+		return placement.Disk{}
+	}
+	return n.room.note(time.Now(), n.diskUse())
 }
 
 // isFull tells whether the disk can take nothing in.

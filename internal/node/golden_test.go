@@ -6,4 +6,4 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
 )
 
-func TestAStatusReportKeepsItsFields(t *testing.T) { goldentest.Message[report](t, methodStatus, 2) }
+func TestAStatusReportKeepsItsFields(t *testing.T) { goldentest.Message[report](t, methodStatus, 5) }

@@ -17,7 +17,7 @@ func TestADiskWarnsAWeekAheadAndNotForTheDailyRiseAndFall(t *testing.T) {
 				free += expiring
 			}
 			for minute := range 3 {
-				r.note(time.Unix(int64(3600*hour+60*minute), 0), free, stored)
+				r.note(time.Unix(int64(3600*hour+60*minute), 0), diskUse{free: free, stored: stored})
 			}
 			if err := r.trouble(); err != nil {
 				return hour, err.Error()
@@ -33,6 +33,54 @@ func TestADiskWarnsAWeekAheadAndNotForTheDailyRiseAndFall(t *testing.T) {
 	}
 	if hour, text := firstWarning(24*hourly, 0, 90*24*hourly); hour != 0 || !strings.Contains(text, "nearly full") {
 		t.Errorf("a disk that lasts a day says %q in hour %d", text, hour)
+	}
+}
+
+func TestDaysLeftFollowTheShardsGrowthAndNotTheirMoves(t *testing.T) {
+	const size = 1 << 40
+	var r room
+	// Each shard has 2,400 MiB and gains 1 MiB an hour.
+	at := func(hour int, shards ...int) string {
+		u := diskUse{serving: map[int]int64{}}
+		for _, shard := range shards {
+			u.serving[shard] = int64(2400+hour) << 20
+			u.stored += u.serving[shard]
+		}
+		u.free = size - u.stored
+		r.note(time.Unix(int64(3600*hour), 0), u)
+		days := r.daysLeft(240 << 20)
+		if days == nil {
+			return "unknown"
+		}
+		return fmt.Sprint(*days)
+	}
+	for hour := range 60 {
+		shards, want := []int{1}, "10"
+		switch {
+		case hour == 0:
+			want = "unknown"
+		case hour >= 45:
+			shards = []int{2}
+		case hour >= 30:
+			shards, want = []int{1, 2}, "5"
+		}
+		if got := at(hour, shards...); got != want {
+			t.Errorf("in hour %d, shards %v leave %s days, not %s", hour, shards, got, want)
+		}
+	}
+}
+
+func TestRoomCountsForNewReplicasOnceItHasLastedADay(t *testing.T) {
+	var r room
+	for minute := range 30 * 60 {
+		free := int64(900)
+		if minute == 90 {
+			free = 100
+		}
+		disk := r.note(time.Unix(int64(60*minute), 0), diskUse{free: free, stored: 100})
+		if recalled := minute >= 90 && minute < 26*60; disk.Room != free+100 || recalled != (disk.LeastRoom == 200) {
+			t.Fatalf("in minute %d the disk is %+v", minute, disk)
+		}
 	}
 }
 

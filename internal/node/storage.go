@@ -77,20 +77,6 @@ func (n *Node) readAhead(r *replica.Set) {
 	}
 }
 
-// diskUse is the bytes that are free on the node's disk, that its shards hold, and that are yet to be converted.
-type diskUse struct{ free, stored, unconverted int64 }
-
-func (n *Node) diskUse() (u diskUse) {
-	for _, s := range n.shardStatus() {
-		u.stored, u.unconverted = u.stored+s.Bytes, u.unconverted+s.OldBytes
-	}
-	var err error
-	if u.free, err = n.freeBytes(); err != nil {
-		u.free = math.MaxInt64 // a full disk then shows in a failed write
-	}
-	return u
-}
-
 // spare returns what conversion may take, which may be negative. It leaves twice the room at which the disk is called
 // nearly full, since readings come first.
 func (u diskUse) spare() int64 { return u.free - 2*leastRoom(u.stored) }

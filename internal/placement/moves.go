@@ -17,6 +17,8 @@ type ShardReport struct {
 	// Copied says that a learner has the bulk of the shard. Until then, Progress runs from 0 to 1.
 	Copied   bool    `json:"copied,omitempty"`
 	Progress float64 `json:"progress,omitempty"`
+	// Bytes is the size of its files.
+	Bytes int64 `json:"bytes,omitempty"`
 }
 
 // Survey is what the nodes have just said.
@@ -29,6 +31,8 @@ type Survey struct {
 	Fresh map[string]bool
 	// Unfit nodes answer, but cannot take in a replica.
 	Unfit map[string]bool
+	// Disks holds those of the nodes that told of theirs.
+	Disks map[string]Disk
 }
 
 func (v *Survey) up(node string) bool {
@@ -65,7 +69,7 @@ func (v *Survey) needsFormer(s *Shard) bool {
 
 // Rebalance returns the cluster one step nearer to its goal, or nil if there is no step to take.
 // The goal is that only live, active nodes hold seats, each shard in three zones and in its cell,
-// and each node its share.
+// no disk filling while another has room, and each node its share.
 //
 // A move has three steps, each a revision of its own: a learner is named and copies the bulk; it
 // takes the seat, with the next generation; and once it serves, the former holder is released.
@@ -73,7 +77,7 @@ func (v *Survey) needsFormer(s *Shard) bool {
 func (c *Cluster) Rebalance(v *Survey) *Cluster {
 	m := mover{
 		Cluster: c.Clone(), Survey: v, seats: map[string]int{}, firsts: map[string]int{},
-		learning: map[string]int{}, partners: map[[2]string]int{},
+		learning: map[string]int{}, partners: map[[2]string]int{}, bytes: map[string]int64{}, sizes: v.sizes(len(c.Shards)),
 	}
 	for i := range m.Cluster.Shards {
 		m.advance(&m.Cluster.Shards[i])
@@ -103,8 +107,10 @@ func sameCell(a, b Node) bool { return a.Cell == b.Cell }
 type mover struct {
 	*Cluster
 	*Survey
-	seats    map[string]int // by node, once the moves under way are done
-	firsts   map[string]int // likewise, first seats alone
+	seats    map[string]int   // by node, once the moves under way are done
+	firsts   map[string]int   // likewise, first seats alone
+	bytes    map[string]int64 // likewise, the seats' sizes
+	sizes    []int64          // by shard
 	learning map[string]int
 	partners map[[2]string]int // how many shards two nodes will share
 	// crossing says that a seat is on its way to another cell. Balance then waits, or it would move seats to
@@ -123,6 +129,7 @@ func (m *mover) count(s *Shard, sign int) {
 	m.firsts[holders[0]] += sign
 	for seat, holder := range holders {
 		m.seats[holder] += sign
+		m.bytes[holder] += int64(sign) * m.sizes[s.ID]
 		m.partners[[2]string{holder, holders[(seat+1)%Replicas]}] += sign
 		m.partners[[2]string{holder, holders[(seat+2)%Replicas]}] += sign
 	}
@@ -182,17 +189,17 @@ func (m *mover) begin() bool {
 	var best *Shard
 	var bestSeat int
 	var bestTaker string
-	var bestGain [7]int
+	var bestGain gain
 	for i := range m.Cluster.Shards {
 		s := &m.Cluster.Shards[i]
 		for seat := range s.Seats {
 			if s.Learner != "" || !m.othersServe(s, seat) {
 				continue
 			}
-			taker, gain := m.bestTaker(s, seat, takers, fewest[s.Cell])
+			taker, gained := m.bestTaker(s, seat, takers, fewest[s.Cell])
 			// The move waits for the best taker rather than go to a worse one that is idle.
-			if taker != "" && m.learning[taker] < learnersPerNode && (best == nil || slices.Compare(gain[:], bestGain[:]) > 0) {
-				best, bestSeat, bestTaker, bestGain = s, seat, taker, gain
+			if taker != "" && m.learning[taker] < learnersPerNode && (best == nil || slices.Compare(gained[:], bestGain[:]) > 0) {
+				best, bestSeat, bestTaker, bestGain = s, seat, taker, gained
 			}
 		}
 	}
@@ -205,14 +212,17 @@ func (m *mover) begin() bool {
 	return true
 }
 
-// bestTaker returns the node that should take a seat, if any, and what that gains, most
-// important first: a missing copy, an eviction, a zone, the shard's cell, balance, balance of first seats,
-// and fewer pairs of nodes that share shards. No taker in the cell has fewer seats than fewest.
-func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker string, gain [7]int) {
+// gain is what a move is good for, most important first: a missing copy, an eviction, a zone, the shard's cell, relief
+// for the fullest disk, by its largest shard, balance, balance of first seats, and fewer pairs of nodes that share shards.
+type gain [9]int
+
+// bestTaker returns the node that should take a seat, if any. No taker in the cell has fewer seats than fewest.
+func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker string, _ gain) {
 	holder := m.node(s.Seats[seat].Node)
-	evicted := m.evicts(holder.Name)
-	if !evicted && (s.Former != "" || !m.serves(s, seat)) {
-		return "", gain
+	evicted, fill := m.evicts(holder.Name), m.fill(holder.Name)
+	urgent := evicted || fill > brimming // a replica that starts on a full disk never serves
+	if !urgent && (s.Former != "" || !m.serves(s, seat)) {
+		return "", gain{}
 	}
 	a, b := m.node(s.Seats[(seat+1)%Replicas].Node), m.node(s.Seats[(seat+2)%Replicas].Node)
 	clashes := func(n Node) int {
@@ -220,29 +230,34 @@ func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker 
 	}
 	held := m.seats[holder.Name]
 	stray := func(n Node) int { return one(n.Cell != s.Cell) }
-	if !evicted && clashes(holder) == 0 && stray(holder) == 0 && (held-1 <= fewest || m.crossing) {
-		return "", gain
+	if !evicted && clashes(holder) == 0 && stray(holder) == 0 && fill <= filling && (held-1 <= fewest || m.crossing) {
+		return "", gain{}
 	}
 	// sharing counts the other two holders with which a node shares at least so many shards.
 	sharing := func(node string, least int) int {
 		return one(m.partners[[2]string{node, a.Name}] >= least) + one(m.partners[[2]string{node, b.Name}] >= least)
 	}
-	var best [6]int
+	var best [7]int
+	var relief int
 	for _, n := range takers {
 		if s.SeatOf(n.Name) >= 0 {
 			continue
 		}
-		merit := [6]int{
-			clashes(holder) - clashes(n), stray(holder) - stray(n), held - m.seats[n.Name] - 1,
+		disks, balance := m.weighDisks(s, holder.Name, n.Name, urgent || clashes(n) < clashes(holder)), held-m.seats[n.Name]-1
+		merit := [7]int{
+			clashes(holder) - clashes(n), stray(holder) - stray(n), -disks.crowding, balance,
 			-m.learning[n.Name], sharing(n.Name, 1), -one(seat == 0) * m.firsts[n.Name],
 		}
-		useful := evicted || slices.Compare(merit[:3], []int{0, 0, 0}) > 0
-		if useful && (taker == "" || slices.Compare(merit[:], best[:]) > 0) {
-			taker, best = n.Name, merit
+		evens := disks.relieves || disks.spare && balance > 0
+		useful := evicted || slices.Compare([]int{merit[0], merit[1], one(evens)}, []int{0, 0, 0}) > 0
+		if useful && disks.fits && (taker == "" || slices.Compare(merit[:], best[:]) > 0) {
+			taker, best, relief = n.Name, merit, one(disks.relieves)
 		}
 	}
 	evener := one(seat == 0) * (m.firsts[holder.Name] - m.firsts[taker] - 1)
 	tidier := sharing(taker, 1) - sharing(holder.Name, 2)
 	missing := evicted && !m.up(holder.Name)
-	return taker, [7]int{one(missing), one(evicted), best[0], best[1], best[2], evener, tidier}
+	return taker, gain{
+		one(missing), one(evicted), best[0], best[1], relief * int(100*fill), relief * int(m.sizes[s.ID]), best[3], evener, tidier,
+	}
 }

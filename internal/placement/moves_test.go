@@ -17,6 +17,9 @@ type world struct {
 	down    map[string]bool
 	serving map[[2]uint64]uint64 // by shard and seat: the generation that serves
 	moves   int
+	// The nodes tell of these disks, and each shard has about shardBytes.
+	disks      map[string]Disk
+	shardBytes int64
 }
 
 func newWorld(t *testing.T, seed uint64, zones ...string) *world {
@@ -24,7 +27,7 @@ func newWorld(t *testing.T, seed uint64, zones ...string) *world {
 }
 
 func (w *world) survey() *Survey {
-	v := &Survey{Shards: map[string]map[int]ShardReport{}, Lost: w.down, Dead: w.down}
+	v := &Survey{Shards: map[string]map[int]ShardReport{}, Lost: w.down, Dead: w.down, Disks: w.disks}
 	for _, name := range w.cluster.Names() {
 		v.Shards[name] = map[int]ShardReport{}
 	}
@@ -34,7 +37,7 @@ func (w *world) survey() *Survey {
 			if w.random.IntN(2) == 0 {
 				w.serving[key] = seat.Generation
 			}
-			v.Shards[seat.Node][s.ID] = ShardReport{Serving: w.serving[key] == seat.Generation, Generation: seat.Generation}
+			v.Shards[seat.Node][s.ID] = ShardReport{Serving: w.serving[key] == seat.Generation, Generation: seat.Generation, Bytes: w.size(s.ID)}
 		}
 		if s.Learner != "" {
 			v.Shards[s.Learner][s.ID] = ShardReport{Copied: w.random.IntN(2) == 0}

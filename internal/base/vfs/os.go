@@ -90,6 +90,12 @@ func (*osFS) List(dir string) ([]string, error) {
 	return names, err
 }
 
+func (*osFS) Free(dir string) (int64, error) {
+	var disk unix.Statfs_t
+	err := unix.Statfs(dir, &disk)
+	return int64(disk.Bavail * uint64(disk.Bsize)), err
+}
+
 func (*osFS) SyncDir(dir string) error {
 	f, err := os.Open(dir)
 	if err != nil {

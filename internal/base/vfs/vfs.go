@@ -25,6 +25,8 @@ type FS interface {
 	SyncDir(dir string) error
 	// SyncAll syncs files of this file system, in any order or all at once.
 	SyncAll(files []File) error
+	// Free returns how many more bytes the disk of a folder can take.
+	Free(dir string) (int64, error)
 }
 
 // File is an open file. ReadAt may be called concurrently.

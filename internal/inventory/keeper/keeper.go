@@ -83,6 +83,8 @@ type Config struct {
 	Shards func() map[int]placement.ShardReport
 	// Full, if set, tells whether the disk has no room left, or fails writes.
 	Full func() bool
+	// Disk, if set, tells what room the replicas have.
+	Disk func() placement.Disk
 	// Unopened, if set, tells whether failing reads keep the node from opening its replicas.
 	Unopened func() bool
 	// Idle, if set, tells whether the replicas are not open yet, or their disk hangs, or fails writes though it has room.

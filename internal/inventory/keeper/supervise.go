@@ -41,6 +41,8 @@ type report struct {
 	Unopened bool `json:",omitempty"`
 	// Idle says that its replicas are not open yet, or that their disk hangs, or fails writes though it has room.
 	Idle bool `json:",omitempty"`
+	// Disk is told from DatedFeatures on. An earlier leader would undo the moves that it causes.
+	Disk placement.Disk `json:",omitzero"`
 	// Features is the newest set that its program has.
 	Features placement.Features
 }
@@ -58,6 +60,9 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	r.Full = r.LogFails || k.cfg.Full != nil && k.cfg.Full()
 	r.Unopened = k.cfg.Unopened != nil && k.cfg.Unopened()
 	r.Idle = k.cfg.Idle != nil && k.cfg.Idle()
+	if k.cfg.Disk != nil && k.Current().Features >= placement.DatedFeatures {
+		r.Disk = k.cfg.Disk()
+	}
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
 	}
@@ -102,9 +107,12 @@ func (l *leader) supervise() {
 			}
 			inReach = time.Now()
 		}
-		survey := &placement.Survey{Shards: map[string]map[int]placement.ShardReport{}, Lost: map[string]bool{}, Dead: map[string]bool{}}
+		survey := &placement.Survey{
+			Shards: map[string]map[int]placement.ShardReport{}, Disks: map[string]placement.Disk{},
+			Lost: map[string]bool{}, Dead: map[string]bool{},
+		}
 		for name, r := range reports {
-			survey.Shards[name] = r.Shards
+			survey.Shards[name], survey.Disks[name] = r.Shards, r.Disk
 		}
 		survey.Unfit = copies.unfit(c, reports, time.Now(), max(l.cfg.ReplaceAfter, leastCopyPatience))
 		l.cramped.Store(mostAreFull(c.Voters, reports))

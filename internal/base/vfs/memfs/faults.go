@@ -55,6 +55,27 @@ func (m *FS) Fill() {
 	m.capacity = m.root.bytes()
 }
 
+// SetSize limits the bytes of all files together.
+func (m *FS) SetSize(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.capacity = bytes
+}
+
+// Free implements [vfs.FS]. A disk without a limit has a terabyte free.
+func (m *FS) Free(string) (int64, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	free := int64(1e12)
+	if m.capacity > 0 {
+		free = max(m.capacity-m.root.bytes(), 0)
+	}
+	if m.room >= 0 {
+		free = min(free, m.room)
+	}
+	return free, nil
+}
+
 func (n *node) bytes() int64 {
 	size := int64(len(n.data))
 	for _, child := range n.names {
