@@ -105,6 +105,10 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	d.adoptTargetNames()
 	d.noteGuesses()
 	d.endContests()
+	err = d.settleOverruled(ctx)
+	if err != nil {
+		return err
+	}
 	before := d.known
 	if err := d.addStreams(ctx); err != nil {
 		return err
@@ -181,6 +185,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		}
 		release(source)
 		d.adopt(source)
+		s.holdOverruled(source)
 	})
 	return nil
 }

@@ -96,7 +96,7 @@ func TestGoldenStateAndKeptFacts(t *testing.T) {
 		Name: "n1@ayr-x7k2qd", Site: "ayr", Start: new(int64(30_000)), Labels: map[string]string{StandsForLabel: "n1"},
 		Streams: map[string]client.Stream{"load": {Period: 30_000, Hold: 60_000, Min: new(client.Float(0))}},
 	}
-	want := state{Archive: "archive", Receipt: "a.7.proof", Hardware: "hardware", StandIns: []standIn{{machine, "n1", true, 60_000, 2, false}}, FedUntil: 90_000}
+	want := state{Archive: "archive", Receipt: "a.7.proof", Hardware: "hardware", StandIns: []standIn{{machine, "n1", true, 60_000, 2, false, 0}}, FedUntil: 90_000}
 	var got state
 	if err := got.decode(goldentest.Compare(t, "state", "4", want.encode())); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("the state reads as %+v, %v", got, err)

@@ -116,6 +116,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 		}
 		if s.cfg.OwnMachine {
 			source.estrange(isImage)
+			s.holdOverruled(source)
 		}
 		if copied { // the original may still hold what this one has lost
 			source.lost, source.siteUnknown = nil, false

@@ -41,6 +41,8 @@ type standIn struct {
 	Term int `json:"term,omitzero"`
 	// Refused says that the archive has turned its declaration down; see unplaced.go.
 	Refused bool `json:"refused,omitzero"`
+	// Overruled is from when this machine's readings wait, or zero; see overruled.go.
+	Overruled int64 `json:"overruled,omitzero"`
 }
 
 // isNewName tells whether the spool has yet to find out who fed a machine's name before it.

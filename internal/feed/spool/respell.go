@@ -233,10 +233,13 @@ func (d *declarer) changeFrom(listed *client.Machine, r *respelling) client.Mach
 func (d *declarer) hasName(ctx context.Context, r *respelling) (bool, error) {
 	source := &r.family[0]
 	d.mu.Lock()
-	mayShare := d.mayShareName(source)
+	mayShare, isOverruled := d.mayShareName(source), d.overruledFrom(source) != 0
 	d.mu.Unlock()
 	hasWon := source.savedEpoch != 0 && !slices.ContainsFunc(r.family, func(s Source) bool { return s.disputed != 0 || s.suspected })
 	switch wait := time.Until(time.UnixMilli(r.noted-d.Correction())) + source.step()*3/2; {
+	case isOverruled:
+		d.postponeSpell(r, source.step())
+		return false, nil
 	case !mayShare || hasWon:
 		if r.isContested() {
 			r.from, r.noted = source.Next, d.now

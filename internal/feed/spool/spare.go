@@ -76,7 +76,7 @@ func (s *Spool) settleSpares(ctx context.Context, archive *client.Client) (err e
 
 func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 	open := slices.ContainsFunc(family, func(s Source) bool {
-		return s.successor == 0 && (s.disputed != 0 || s.resent > 0 || s.suspected)
+		return s.successor == 0 && (s.disputed != 0 || s.resent > 0 || s.suspected || s.heldFrom != 0)
 	})
 	if open && !slices.ContainsFunc(family, func(s Source) bool { return !s.spareDeclared }) {
 		return nil

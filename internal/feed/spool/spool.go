@@ -163,6 +163,8 @@ type Spool struct {
 	lastSent, lastBreak int64
 	// standInsSeen is cleared when it is time to compare the stand-ins with the listing.
 	standInsSeen bool
+	// awaitedProof says that an overruled agent has given its predecessor time to name itself.
+	awaitedProof bool
 	// kept has the facts that are saved, and unsavedListings the listings that go with the next commit.
 	kept            *recordlog.Trail
 	audits          audits
