@@ -22,4 +22,16 @@ subtotals of alternate machines (612 for 306), a mean for each rack, a maximum, 
 
 **After the second reading.** The claim about scattered groups was wrong where the rows outnumber the machines: a least-squares fit then names the group, and the import stops.
 It also stops at the greatest or least of the others, at a total that is named like a machine, and at a constant sum of all machines that are named alike.
-The fit takes 64 times, so it covers 56 machines. With more machines and far more rows the bytes could still tell, so that part is open, and no case of two truths.
+
+**The reach of the fit.** It covered 56 machines at first, and [now covers 2,048](../bugs/import-misses-a-scattered-subtotal.md), given as many times as machines. With fewer times or more machines, a pursuit finds the smaller groups.
+
+**What remains** is a large scattered group in a file with fewer times than machines. Its row is that of a large machine with a name of its own, such as a file server among worker nodes, in a day's file of hourly rows.
+That is plain use. With fewer times than machines, some mixture of the machines gives any figures exactly, so a fit proves nothing by itself. Only the weights' being 0 or 1 could, and there are two cases:
+
+| the figures have | then |
+|---|---|
+| fewer bits in all than there are machines | some subset is likely to fit a true machine too. These are two truths |
+| more | at most one subset is likely to fit, but to find it is the subset-sum problem. This is a limit of the search, and strictly no case of two truths |
+
+To stop at every large machine of such a file would end both, and would stop the daily import of any site that has one. A large group among over 2,048 machines is a limit of the search too, however many the times.
+So is any scattered group in a short file whose oddly named machines, multiplied by all its machines, are over 65,536.

@@ -28,6 +28,9 @@ type figures struct {
 	values, sums [][timesCompared]float64
 	// shapes are the machines' names without their numbers.
 	shapes []string
+	fit    *fit
+	// needsPursuit says that the fit may miss a group, and that few enough machines are suspects to pursue each.
+	needsPursuit bool
 }
 
 // confirmMachines stops at a machine whose rows may be a total or a mean of others.
@@ -44,6 +47,17 @@ func (in *input) confirmMachines(o *Options, rows *sorter) error {
 		alike[shape]++
 	}
 	usual := slices.MaxFunc(f.shapes, func(a, b string) int { return cmp.Compare(alike[a], alike[b]) })
+	var suspects []int
+	for i, shape := range f.shapes {
+		if alike[shape] == 1 || shape != usual {
+			suspects = append(suspects, i)
+		}
+	}
+	f.fit, err = fitMachines(rows, suspects)
+	if err != nil {
+		return err
+	}
+	f.needsPursuit = (f.fit == nil || f.fit.lacksTimes) && len(suspects)*len(f.shapes) <= groupReach*groupReach
 	for i, one := range rows.series {
 		given := in.names.given[one.machine]
 		if _, isStated := o.Naming.Name(given); !isStated && f.isDerived(i, alike, usual) {
@@ -56,34 +70,49 @@ func (in *input) confirmMachines(o *Options, rows *sorter) error {
 	return nil
 }
 
-// sampleFigures takes the times from the machine with the most rows, since a total has a row whenever a machine has.
+// sampleFigures reads the figures at timesCompared times.
 func sampleFigures(rows *sorter) (*figures, error) {
+	f := &figures{sums: make([][timesCompared]float64, 1, len(rows.series)+1)}
+	err := sample(rows, timesCompared, func(one *series, sampled []float64) {
+		values, sums := [timesCompared]float64(slices.Repeat([]float64{math.NaN()}, timesCompared)), f.sums[len(f.values)]
+		for k, v := range sampled {
+			if !math.IsNaN(v) {
+				values[k], sums[k] = v, sums[k]+v
+			}
+		}
+		f.values, f.sums = append(f.values, values), append(f.sums, sums)
+		f.shapes = append(f.shapes, digits.ReplaceAllString(one.machine, "0"))
+	})
+	return f, err
+}
+
+// sample visits each machine with its values at up to count times, which are NaN where it has none. The times are those of
+// the machine with the most rows, since a total has a row whenever a machine has.
+func sample(rows *sorter, count int, visit func(one *series, values []float64)) error {
 	longest := slices.MaxFunc(rows.series, func(a, b *series) int { return cmp.Compare(a.rowCount(), b.rowCount()) })
 	var times []int64
 	var seen int64
 	err := rows.each(longest, func(r row) error {
-		if seen*timesCompared >= int64(len(times))*longest.rowCount() && len(times) < timesCompared && !slices.Contains(times, r.time) {
+		if seen*int64(count) >= int64(len(times))*longest.rowCount() && len(times) < count && !slices.Contains(times, r.time) {
 			times = append(times, r.time)
 		}
 		seen++
 		return nil
 	})
-	f := &figures{sums: make([][timesCompared]float64, 1, len(rows.series)+1)}
 	for i := 0; i < len(rows.series) && err == nil; i++ {
-		values, sums, k := [timesCompared]float64(slices.Repeat([]float64{math.NaN()}, timesCompared)), f.sums[i], 0
+		values, k := slices.Repeat([]float64{math.NaN()}, len(times)), 0
 		err = rows.each(rows.series[i], func(r row) error {
 			for k < len(times) && times[k] < r.time {
 				k++
 			}
 			if k < len(times) && times[k] == r.time && !r.empty() {
-				values[k], sums[k], k = r.value, sums[k]+r.value, k+1
+				values[k], k = r.value, k+1
 			}
 			return nil
 		})
-		f.values, f.sums = append(f.values, values), append(f.sums, sums)
-		f.shapes = append(f.shapes, digits.ReplaceAllString(rows.series[i].machine, "0"))
+		visit(rows.series[i], values)
 	}
-	return f, err
+	return err
 }
 
 // isDerived tells whether machine i has figures that follow from those of others. alike counts the machines of each shape,
@@ -98,7 +127,11 @@ func (f *figures) isDerived(i int, alike map[string]int, usual string) bool {
 		return false
 	case ofItsShape == 1 && (asTotal > 0 || f.isMean(i)) || f.isSubtotal(i):
 		return true
-	case ofItsShape > 1 && f.shapes[i] == usual || alike[usual] == 1 && count > groupReach:
+	case ofItsShape > 1 && f.shapes[i] == usual:
+		return false
+	case f.isOfScattered(i):
+		return true
+	case alike[usual] == 1 && count > groupReach:
 		return false
 	}
 	var members []int // the machines of the usual shape or, if no two are named alike, all others
@@ -107,7 +140,7 @@ func (f *figures) isDerived(i int, alike map[string]int, usual string) bool {
 			members = append(members, m)
 		}
 	}
-	return ofItsShape == 1 && f.agreesWith(i, members, sumOf) > 0 || f.isExtreme(i, members) || f.isOfScattered(i, members)
+	return ofItsShape == 1 && f.agreesWith(i, members, sumOf, math.Inf(1)) > 0 || f.isExtreme(i, members)
 }
 
 // isSubtotal tells whether machine i has the sums of some machines in a row, none of which is named like it.

@@ -5,13 +5,9 @@ import (
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
-	"gonum.org/v1/gonum/mat"
 )
 
 // This file compares a machine's figures with those of a group that the files need not list in a row.
-
-// spareTimes is by how many the times must outnumber the machines, for a fit not to be chance.
-const spareTimes = 8
 
 var sumOf = floats.Sum
 
@@ -28,11 +24,12 @@ func (f *figures) valuesAt(k int, machines []int) (values []float64) {
 }
 
 // agreesWith counts the different values of machine i that a reduction of some machines gives, as agreeing does.
-func (f *figures) agreesWith(i int, members []int, reduce func([]float64) float64) int {
+// Rounding excuses no difference beyond a limit.
+func (f *figures) agreesWith(i int, members []int, reduce func([]float64) float64, limit float64) int {
 	unit := f.unitOf(i)
 	return f.agreeing(i, func(k int, v float64) bool {
 		values := f.valuesAt(k, members)
-		return len(values) > 0 && math.Abs(v-reduce(values)) <= min(unit*float64(len(values)+1)/2, math.Abs(v)/200)+math.Abs(v)*1e-6
+		return len(values) > 0 && math.Abs(v-reduce(values)) <= min(unit*float64(len(values)+1)/2, math.Abs(v)/200, limit)+math.Abs(v)*1e-6
 	}, func(k int) bool { // a value that one member has too may be that of a twin
 		return !slices.Contains(f.valuesAt(k, members), f.values[i][k])
 	})
@@ -52,30 +49,39 @@ func (f *figures) isExtreme(i int, members []int) bool {
 	}) && !slices.ContainsFunc(members, isTwin)
 }
 
-// isOfScattered tells whether machine i has the sums or the means of some among the candidates. A least-squares fit says which.
-func (f *figures) isOfScattered(i int, candidates []int) bool {
-	if len(candidates)+spareTimes > timesCompared {
+// isOfScattered tells whether machine i has the sums or the means of some others. A fit only proposes which.
+func (f *figures) isOfScattered(i int) bool {
+	return f.isOfGroup(i, f.fit.weightsFor(i)) || f.needsPursuit && f.isOfGroup(i, f.pursue(i))
+}
+
+// isOfGroup tells whether machine i has the sums or the means of the machines that have weight.
+func (f *figures) isOfGroup(i int, weights []float64) bool {
+	if weights == nil {
 		return false
 	}
-	candidates = slices.DeleteFunc(slices.Clone(candidates), func(m int) bool { // the fit cannot tell constants apart
-		return !slices.ContainsFunc(f.values[m][:], func(v float64) bool { return !math.IsNaN(v) && v != f.values[m][0] })
-	})
-	var rows, wanted []float64
-	for k, v := range &f.values[i] {
-		if values := f.valuesAt(k, candidates); !math.IsNaN(v) && len(values) == len(candidates) {
-			rows, wanted = append(append(rows, values...), 1), append(wanted, v)
+	var summed, averaged []int
+	greatest := floats.Max(weights)
+	for m, weight := range weights {
+		if weight > 0.5 && weight < float64(len(weights)) { // a machine's weight has those of its twins
+			summed = append(summed, slices.Repeat([]int{m}, int(math.Round(weight)))...)
+		}
+		if weight > greatest/2 {
+			averaged = append(averaged, m)
 		}
 	}
-	var weights mat.VecDense
-	if len(wanted) < len(candidates)+spareTimes ||
-		weights.SolveVec(mat.NewDense(len(wanted), len(candidates)+1, rows), mat.NewVecDense(len(wanted), wanted)) != nil {
-		return false // the candidates move together, so their figures cannot show a group
+	own := slices.DeleteFunc(slices.Clone(f.values[i][:]), math.IsNaN)
+	agrees := func(members []int, reduce func([]float64) float64, limit float64) bool {
+		return len(own) > 0 && len(members) > 1 && members[0] != members[len(members)-1] &&
+			f.agreesWith(i, members, reduce, min(limit, (floats.Max(own)-floats.Min(own))/20)) >= valuesNeededApart
 	}
-	var members []int
-	for j, m := range candidates {
-		if weights.AtVec(j) > floats.Max(weights.RawVector().Data[:len(candidates)])/2 {
-			members = append(members, m)
+	rest := f.values[i][0] - sumOf(f.valuesAt(0, summed)) // that of members which never vary, and so have no weight
+	spread := 0.0                                         // the mean of machines that hardly differ fits any other of their kind
+	for k := range f.values[i] {
+		values := f.valuesAt(k, averaged)
+		if len(values) > 0 {
+			spread = max(spread, floats.Max(values)-floats.Min(values))
 		}
 	}
-	return len(members) > 1 && max(f.agreesWith(i, members, sumOf), f.agreesWith(i, members, meanOf)) >= valuesNeededApart
+	return agrees(summed, sumOf, math.Inf(1)) || agrees(averaged, meanOf, min(f.unitOf(i), spread/20)) ||
+		f.fit != nil && f.fit.hasConstant && agrees(summed, func(values []float64) float64 { return sumOf(values) + rest }, math.Inf(1))
 }
