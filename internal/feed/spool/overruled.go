@@ -107,7 +107,9 @@ func (s *Spool) spareFrom(source *Source, t int64) {
 // explains tells whether a description has all that differs between two terms.
 func (d description) explains(before, after *client.Machine) bool {
 	own := d.all()
-	isForeign := func(name string) bool { return after.Labels[name] != before.Labels[name] && after.Labels[name] != own[name] }
+	isForeign := func(name string) bool {
+		return after.Labels[name] != before.Labels[name] && after.Labels[name] != own[name]
+	}
 	names := slices.AppendSeq(slices.Collect(maps.Keys(before.Labels)), maps.Keys(after.Labels))
 	return (after.Site == before.Site || after.Site == d.site) && !slices.ContainsFunc(names, isForeign)
 }
