@@ -35,3 +35,16 @@ That is plain use. With fewer times than machines, some mixture of the machines 
 
 To stop at every large machine of such a file would end both, and would stop the daily import of any site that has one. A large group among over 2,048 machines is a limit of the search too, however many the times.
 So is any scattered group in a short file whose oddly named machines, multiplied by all its machines, are over 65,536.
+
+**A second reader of what remains** does not agree. Only the first row of that table is two truths, and a file of measured figures is in the second: 24 values of 10 bits each tell 200 machines apart.
+The search need not be the subset-sum problem either, since real groups are seldom arbitrary. At 844c88e8, each of these files of 24 times was imported without a stop, with its totals as machines:
+
+| among 200 machines, the total is of | a test that needs no search |
+|---|---|
+| the even and the odd ones, or three interleaved thirds, each with its row | the oddly named rows add up to all the others |
+| all but one, or all but three | the pursuit, on what the row lacks of the sum of all |
+| every `gpu*` among `wn*`, or every `r1n*` among four racks | the machines whose names begin alike |
+| `wn000` to `wn099`, in a file that lists them in another order | machines in a row, in the order of their names |
+
+A third of 60 machines passed too, and a third of 30 stopped. For an arbitrary group, the choice is not between passing and stopping at every large machine. A total that is too large for the pursuit
+has the size of many machines, and a stop that asks once about such a name would leave ordinary file servers alone.
