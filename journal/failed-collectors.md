@@ -43,7 +43,9 @@ It makes no hole. The spool keeps for each machine when each collector first wor
 That first version forgot all this with its spool, and so at the upgrade: an exact 10 for 30, for as long as the collector failed. Now the spool asks the archive which metrics it has of the machine, once for each collector that fails when
 it is first heard of. The machine's scrapes wait for that answer, and are retracted if it says that the collector had worked. Marking them beforehand and taking the marks off later would be narrower, but every machine has such collectors,
 and each of its first scrapes would be rewritten. 
-A target that gives nothing of Slurm is asked about too, if a selector could take such metrics. Those of single jobs are no proof, or an idle machine with an exporter of jobs would be a hole after each new spool.
+A target that gives nothing of Slurm is asked about too, if a selector could take such metrics. Those of single jobs are no proof, since an exporter of jobs has none on an idle machine.
+At first they were ignored, and a failed exporter was a complete 0 where nothing else was selected. Now they make a hole until the target gives any again, unless a gauge is selected, whose absence from the archive shows an exporter of jobs.
+To go by the other targets of its job would be narrower, but one job may have both kinds of exporter.
 
 A text file that is broken for good would hide the failure of another, so each file that has a `node_textfile_mtime_seconds` is remembered too.
 

@@ -26,7 +26,7 @@ Asked on Prometheus 2.42 and Debian's vmagent:
 **A sum hears of it as an `up` of 0 from a sender of its own.** The books already judge a scrape by other senders' word until its own sender has spoken, and they are durable. A sample at the real address would have clashed with the real `up`.
 To act at once would retract a sum at each new target whose `up` is merely in the next batch, so the relay waits 6 s.
 
-**The first list declares nothing.** An earlier relay may have got those scrapes, and every machine without some `--metric` would get a tail at each start.
+**The first list declares nothing.** An earlier relay may have got those scrapes, and every machine without some `--metric` would get a tail at each start. So the targets that are still awaited have notes, which outlast a restart.
 
 **A wrong guess.** We first waited until other samples had gone past the scrape. An outside test cut remote write, and let a target come and go meanwhile: its rack was a complete 0 for 8. Only the targets of the first list wait for that now, and one that leaves the list is still declared.
 

@@ -37,8 +37,17 @@ an end never moves, so the earlier term kept its tail. That part now becomes a p
 ## Without an up
 
 Under `--whole-after`, a pair without `up` at one address is one target, and its copies are series that differ in a label. At equal times they gave a complete 16 for 8.
-Such a scrape now waits if that label is named like a pair's, or is an external label of a sender that the relay reads. Any other label is open.
-Connections could show it, but a script that sends each series on a new connection would then never count. We did not build that.
+The first mend held such a scrape only if that label was named like a pair's, or was an external label of a sender that the relay reads. That left other labels, sums, and a pair of which one has an `up`.
+
+| option | |
+|---|---|
+| doubt every label that is on all series | An exporter of GPUs has such labels, and would never count |
+| join the series that a connection has brought | It needs a stored fact for each series, and a series that both senders give alike joins them |
+| prove a label for the whole exporter | node_exporter has its own `zone` on a few metrics, and a pair may differ in `zone` on all others |
+| **prove a label for a metric, or for all once a series lacks it** | Chosen. A sender puts its labels on everything, so one request mostly brings the proof. Only hashes of names are stored |
+
+A script that sends each series on a new connection now needs `--distinct-label`. We had shunned that cost, but it is a hole with a named mend in place of a double total.
+Here a forwarder's connection does count, or Telegraf could never give two CPUs.
 
 ## Several sites
 

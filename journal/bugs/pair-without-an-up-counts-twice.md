@@ -1,9 +1,11 @@
 # A pair without an up counted twice
 
-**How it showed.** Under `--whole-after`, two senders at one address gave the same series at the same times, and differed only in `replica`. The total was a complete 16 for 8.
+**Showed as.** Under `--whole-after`, two senders at one address gave a complete 16 for 8, as series and as a sum. So they did if only one of them had an `up`.
 
-**Cause.** Only an `up` proves that such a label marks a pair. Without one, the two were series of one target.
+**Cause.** Without an `up`, nothing says which labels are a sender's, and the relay took all for the exporter's.
 
-**Fix.** [The scrape waits](../two-senders.md#without-an-up) as a hole, and the log names the flag.
+**Fix.** Two series wait as a hole until one connection has shown that they differ in a label of the exporter, or a flag says so. See [two senders](../two-senders.md#without-an-up).
 
-**Test.** Two stories of `TestDoubles`. `TestOpenAPairWithoutAnUpCountsTwice` shows what is left.
+**Test.** `TestSendersWithoutAnUp`. 15 of its 24 cases fail without the fix.
+
+**Cost.** A sender that never sends two such series on one connection needs `--distinct-label`. A pair behind a forwarder [stays open](../two-truths/pair-behind-a-forwarder.md).

@@ -210,7 +210,7 @@ func (e *Exporter) Judge(tx *spool.Tx, result Result, t int64) (causes []string,
 	if result.own == nil || e.Targets[0].report != "" {
 		return nil, nil
 	}
-	report := health.Report{Time: t, Target: e.Labels(), Samples: result.health, MaySelect: e.set.MaySelect, Metrics: func(yield func(string) bool) {
+	report := health.Report{Time: t, Target: e.Labels(), Samples: result.health, Selectors: e.set, Metrics: func(yield func(string) bool) {
 		series, _ := result.own.List.Series() // it has just been packed
 		for i := 0; i < len(series) && yield(series[i].Metric()); {
 			i++

@@ -181,19 +181,30 @@ func isSlurms(metric string) bool { return strings.HasPrefix(metric, slurmPrefix
 func MayDisown(metric string) bool { return isSlurms(metric) }
 
 // Disowns tells whether one sample of the metric sign says that the value which its scrape has of another metric is no
-// measurement. That holds whether or not the collector has ever worked, so one that is not known spares the metrics of
-// those that are, unless they have its name.
+// measurement. That holds whether or not the collector has ever worked.
 func Disowns(sign string, label func(name string) string, value float64, metric string) bool {
+	collector, hasFailed := FailedOfSlurm(sign, label, value)
+	return hasFailed && CollectorGives(collector, metric)
+}
+
+// FailedOfSlurm tells whether one sample of the metric sign says that a collector of Slurm has failed, and names that.
+func FailedOfSlurm(sign string, label func(name string) string, value float64) (collector string, hasFailed bool) {
 	for _, c := range Known {
 		if c.Metric == sign && isSlurms(sign) && c.Kind != errorCount && !c.works(value, 0, "", nil) {
-			spared := slurmsOwn
-			if !strings.Contains(metric, label(c.by)) {
-				spared += "|" + slurmPrefix + "(" + strings.Join(slices.Sorted(maps.Values(slurmMetrics)), "|") + ")"
-			}
-			return slurmFailure(label(c.by), spared).Covers(metric)
+			return label(c.by), true
 		}
 	}
-	return false
+	return "", false
+}
+
+// CollectorGives tells whether a metric is one of a collector of Slurm. A collector that is not known spares the metrics of
+// those that are, unless they have its name.
+func CollectorGives(collector, metric string) bool {
+	spared := slurmsOwn
+	if !strings.Contains(metric, collector) {
+		spared += "|" + slurmPrefix + "(" + strings.Join(slices.Sorted(maps.Values(slurmMetrics)), "|") + ")"
+	}
+	return slurmFailure(collector, spared).Covers(metric)
 }
 
 // slurmsGauges are metrics that an exporter gives for as long as it reaches Slurm, even of an idle cluster.
@@ -208,14 +219,34 @@ func (v *Verdict) showsSlurmsSilence(record *Record) bool {
 		}
 		hasWord = hasWord || isSlurms(sample.Series.Metric())
 	}
-	asks := record.Collectors[key].isUnheardOf() && v.report.MaySelect != nil && v.report.MaySelect(slurmPrefix)
-	if hasWord || v.report.Metrics == nil || !asks && !record.hadWorked(key, v.report.Time) || slices.ContainsFunc(slices.Collect(v.report.Metrics), isSlurms) {
+	h, t := record.Collectors[key], v.report.Time
+	isSelected := v.report.Selectors != nil && v.report.Selectors.MaySelect(slurmPrefix)
+	if hasWord || v.report.Metrics == nil || !isSelected && !record.hadWorked(key, t) {
 		return false
 	}
-	if asks {
-		record.set(key, History{Question: v.questionAboutSlurm()})
-		return false
+	switch hadSpoken := h.Spoke != 0 && h.Spoke <= t; {
+	case slices.ContainsFunc(slices.Collect(v.report.Metrics), isSlurms):
+		if !hadSpoken {
+			h.Spoke = t
+			record.set(key, h)
+		}
+	case h.isUnheardOf():
+		h.Question = v.questionAboutSlurm(hadSpoken)
+		record.set(key, h)
+	case record.hadWorked(key, t):
+		v.Causes = append(v.Causes, key)
+		return true
+	case h.HadJobs && !hadSpoken && !v.selectsGauge():
+		v.Causes = append(v.Causes, key+" (if it has only those of jobs, and its machine is idle, select "+slurmsGauges[0]+" too)")
+		return true
 	}
-	v.Causes = append(v.Causes, key)
-	return true
+	return false
+}
+
+// selectsGauge tells whether the archive would have one of slurmsGauges, if the target gave it.
+func (v *Verdict) selectsGauge() bool {
+	return slices.ContainsFunc(slurmsGauges, func(metric string) bool {
+		series, _ := scrape.NewSeries(metric) // it is a valid name
+		return len(v.report.Selectors.Names(series, v.report.Target)) > 0
+	})
 }

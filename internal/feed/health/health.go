@@ -72,8 +72,18 @@ type Report struct {
 	Samples []scrape.Sample
 	// Metrics yields the metric of each selected sample. It is nil in a report that only serves to make a record.
 	Metrics iter.Seq[string]
-	// MaySelect, if set, tells whether a metric whose name has some prefix could be selected of the target.
-	MaySelect func(prefix string) bool
+	// Selectors may be nil.
+	Selectors Selectors
+}
+
+// Selectors choose what is stored of a scrape.
+type Selectors interface {
+	// MaySelect tells whether a metric whose name has some prefix could be selected.
+	MaySelect(prefix string) bool
+	// Names returns the metrics as which a series of a target is stored.
+	Names(series scrape.Series, target map[string]string) []string
+	// Renamed returns the exporter's name for each metric that is stored under another.
+	Renamed() map[string]string
 }
 
 // Verdict is what a scrape does not know.
@@ -204,6 +214,10 @@ type History struct {
 	// Question is set while the archive has yet to be asked whether it had worked before. Asked says that it has been.
 	Question *Question `json:"question,omitzero"`
 	Asked    bool      `json:"asked,omitzero"`
+	// HadJobs says that the archive has only metrics of Slurm's single jobs, which leave that open. Spoke is when the target
+	// first gave such metrics to this record without a gauge, as an exporter of those alone does.
+	HadJobs bool  `json:"had_jobs,omitzero"`
+	Spoke   int64 `json:"spoke,omitzero"`
 }
 
 func (h History) isUnheardOf() bool { return h.Since == 0 && h.Question == nil && !h.Asked }

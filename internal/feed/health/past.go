@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,13 +20,24 @@ type Question struct {
 	// It had if the archive has a series that passes Matchers, each of which ends with a comma, and whose metric Proof covers.
 	Matchers string         `json:"matchers"`
 	Proof    scrape.Failure `json:"proof"`
+	// Renamed is as in [Selectors]. AsksForJobs says that the metrics of single jobs leave it open.
+	Renamed     map[string]string `json:"renamed,omitzero"`
+	AsksForJobs bool              `json:"asks_for_jobs,omitzero"`
+}
+
+func (v *Verdict) newQuestion() *Question {
+	q := &Question{From: v.report.Time, Job: v.report.Target["job"]}
+	if v.report.Selectors != nil {
+		q.Renamed = v.report.Selectors.Renamed()
+	}
+	return q
 }
 
 // questionAbout returns the question about a collector that fails in a scrape.
 func (v *Verdict) questionAbout(c *Check, collector Collector) *Question {
 	own := Verdict{report: v.report, working: v.working}
 	c.Doubt(&own, collector)
-	q := &Question{From: v.report.Time, Job: v.report.Target["job"]}
+	q := v.newQuestion()
 	if len(own.Failures) == 0 {
 		q.Matchers, q.Proof.Pattern = fmt.Sprintf("%s=%q,", c.by, collector.Name), "node_filesystem_("+strings.Join(fileSystemFigures, "|")+")"
 		return q
@@ -40,14 +52,20 @@ func (v *Verdict) questionAbout(c *Check, collector Collector) *Question {
 	return q
 }
 
+const slurmsJobs = "slurm_job_.+"
+
 // questionAboutSlurm returns the question about a target that gives nothing of Slurm. The metrics of single jobs prove
-// nothing, since an exporter of those alone has none on an idle machine.
-func (v *Verdict) questionAboutSlurm() *Question {
-	job := v.report.Target["job"]
-	return &Question{
-		From: v.report.Time, Job: job, Matchers: fmt.Sprintf("job=%q,instance=%q,", job, v.report.Target["instance"]),
-		Proof: scrape.Failure{Pattern: slurmPrefix + ".+", Except: slurmsOwn + "|slurm_job_.+"},
-	}
+// nothing, since an exporter of those alone has none on an idle machine. Only a gauge, or its absence, tells the two apart.
+func (v *Verdict) questionAboutSlurm(hadSpoken bool) *Question {
+	q := v.newQuestion()
+	q.Matchers, q.AsksForJobs = fmt.Sprintf("job=%q,instance=%q,", q.Job, v.report.Target["instance"]), !hadSpoken && !v.selectsGauge()
+	q.Proof = scrape.Failure{Pattern: slurmPrefix + ".+", Except: slurmsOwn + "|" + slurmsJobs}
+	return q
+}
+
+// covered returns those of some stored metrics whose names at the exporter a failure covers.
+func (q *Question) covered(stored []string, by scrape.Failure) []string {
+	return slices.DeleteFunc(slices.Clone(stored), func(metric string) bool { return !by.Covers(cmp.Or(q.Renamed[metric], metric)) })
 }
 
 // Questions returns the keys of the collectors that the archive has yet to be asked about.
@@ -61,15 +79,19 @@ func (r *Record) Questions() (keys []string) {
 	return keys
 }
 
-// Answer ends the question about a collector. If that had worked before, it returns until when the scrapes from
-// [Question.From] on have passed for whole, which is zero if they still do.
-func (r *Record) Answer(key string, hadWorked bool) (until int64) {
+// Answer ends the question about a collector, given the stored metrics that pass its matchers. It returns those which show that
+// it had or may have worked, and until when the scrapes from [Question.From] on have passed for whole. That is zero if they still do.
+func (r *Record) Answer(key string, stored []string) (proofs []string, until int64) {
 	h := r.Collectors[key]
-	until = h.Since
-	h.Question, h.Asked = nil, true
-	if hadWorked {
+	q := h.Question
+	proofs, until = q.covered(stored, q.Proof), h.Since
+	if len(proofs) > 0 {
 		h.Since = 1
+	} else if q.AsksForJobs {
+		proofs, until = q.covered(stored, scrape.Failure{Pattern: slurmsJobs, Except: slurmsOwn}), cmp.Or(h.Since, h.Spoke)
+		h.HadJobs = len(proofs) > 0
 	}
+	h.Question, h.Asked = nil, true
 	r.set(key, h)
-	return until
+	return proofs, until
 }

@@ -13,9 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
-	"github.com/lacuna-archive/lacuna/internal/feed/sender"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
-	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // Two targets of one job and instance may be one sender's probes, which add up. Or they may be two senders' copies of one
@@ -42,12 +40,8 @@ func WithConnection(ctx context.Context) context.Context {
 // forwarders matches the programs that take samples from other senders and pass them on.
 var forwarders = regexp.MustCompile(`(?i)vmagent|alloy|grafana|telegraf|otel|opentelemetry|vector|fluent|cortex|thanos`)
 
-// connectionOf returns a number that two requests share only if they have one sender, or zero if even one request may have
-// several. A proxy's connections serve several.
+// connectionOf returns a number that two requests share only if they have one sender or forwarder. A proxy's connections serve several.
 func connectionOf(req *http.Request) int64 {
-	if forwarders.MatchString(req.UserAgent()) {
-		return 0
-	}
 	if cmp.Or(req.Header.Get("Forwarded"), req.Header.Get("X-Forwarded-For"), req.Header.Get("X-Real-Ip"), req.Header.Get("Via")) != "" {
 		return lastConnection.Add(1)
 	}
@@ -99,12 +93,17 @@ func (of *instance) haveOneSender(a, b *view) bool {
 func (r *request) saveJoined() {
 	for _, of := range r.joined {
 		r.tx.SetNote(of.noteID(sendersNote, 0), (&note{kind: sendersNote, senders: sendersOf{of.instanceKey, of.senderOf}}).encode())
-		for _, k := range cmp.Or(r.peek(originKey{of.address, r.upOf(of, of.views[0]).instance}), &origin{}).books {
-			if k.rule.Sum && r.books[k].waits() {
-				r.deliveryFor(k)
-				for b, i := r.book(k), 0; i < len(b.pages); i++ {
-					b.pages[i].wake = 1
-				}
+		r.reopenSums(cmp.Or(r.peek(r.originOf(of.instanceKey)), &origin{}))
+	}
+}
+
+// reopenSums has the waiting sums of an exporter judged again.
+func (r *request) reopenSums(o *origin) {
+	for _, k := range o.books {
+		if k.rule.Sum && r.books[k].waits() {
+			r.deliveryFor(k)
+			for b, i := r.book(k), 0; i < len(b.pages); i++ {
+				b.pages[i].wake = 1
 			}
 		}
 	}
@@ -197,41 +196,6 @@ func (a *assembly) withholds(v *view, rule *Rule, samples []gathered) bool {
 	return true
 }
 
-// mayHaveCopies tells whether a scrape without an up has two series that differ only in labels which may be their senders'.
-func (a *assembly) mayHaveCopies(v *view, samples []gathered) bool {
-	if !v.implied {
-		return false
-	}
-	seen := map[scrape.Series]map[string]string{}
-	for _, s := range samples {
-		marks := map[string]string{}
-		own := slices.DeleteFunc(labelsOf(s.series), func(l scrape.Label) bool {
-			if a.mayMarkSender(l.Name) {
-				marks[l.Name] = l.Value
-			}
-			return marks[l.Name] != ""
-		})
-		if len(marks) == 0 || len(s.names) == 0 {
-			continue
-		}
-		series, _ := scrape.NewSeries(s.series.Metric(), own...) // it has only lost labels
-		if other := seen[series]; other != nil {
-			a.warn("double", "scrapes wait in the spool, and their time is unknown: "+doubleAdvice(marks, other), "machine", v.machine, "series", s.series.Metric())
-			return true
-		}
-		seen[series] = marks
-	}
-	return false
-}
-
-// mayMarkSender tells whether a label is named like a pair's, or is an external label of a sender.
-func (r *Relay) mayMarkSender(name string) bool {
-	isExternal := func(s *sender.Reader) bool {
-		return s.Latest() != nil && slices.Contains(s.Latest().ExternalLabels, name)
-	}
-	return !slices.Contains(r.DistinctLabels, name) && (r.isReplicaLabel(name) || slices.ContainsFunc(r.Senders, isExternal))
-}
-
 // doubleAdvice names the two mends for targets that may be copies of each other.
 func doubleAdvice(a, b map[string]string) string {
 	name := append(slices.Sorted(maps.Keys(changesOf(a, b))), "NAME")[0]
@@ -251,7 +215,7 @@ func (j *judge) objectionOfDoubles(s *addition) *obstacle {
 				continue
 			}
 			if a, b := j.viewOfUp(of, first), j.viewOfUp(of, second); a != nil && b != nil && !j.areDistinct(of, a, b) && j.hasPartIn(second, s) {
-				return &obstacle{kind: sendersUntold, series: first, other: second}
+				return &obstacle{kind: sendersUntold, series: first, advice: doubleAdvice(a.labels, b.labels)}
 			}
 		}
 	}

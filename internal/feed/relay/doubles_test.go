@@ -224,18 +224,137 @@ func TestOpenAPairBehindAnotherPrometheusCountsTwice(t *testing.T) {
 	knowntest.Open(t, "counts twice", found)
 }
 
-// The same bytes come from one sender that has two series, and a connection for each of its queues.
-func TestOpenAPairWithoutAnUpCountsTwice(t *testing.T) {
+// The same bytes come from one vmagent that drops the up of an exporter with two series.
+func TestOpenAForwardedPairWithoutAnUpCountsTwice(t *testing.T) {
 	t.Parallel()
-	s := newSelector(t, nodetest.Start(t, 3), "upless", "jobs")
+	s := newSelector(t, nodetest.Start(t, 3), "forwarded", "jobs")
 	s.trustDelivery()
-	s.sendUplessPair("monitor")
+	for slot := range 4 {
+		request := post(s.samples(s.at(slot), "", `jobs{monitor="a"} 8`, `jobs{monitor="b"} 8`)...)
+		request.Header.Set("User-Agent", "vmagent")
+		expectReply(t, s.handler, request, http.StatusNoContent, "")
+	}
+	s.pass(5 * time.Minute)
 	s.Drained()
 	var found error
-	if s.total("jobs", 2, 3).Series[0].Lower[0] > 8 {
+	if s.total("jobs", 1, 2).Series[0].Lower[0] > 8 {
 		found = errors.New("the exporter counts twice")
 	}
 	knowntest.Open(t, "counts twice", found)
+}
+
+func TestSendersWithoutAnUp(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	for i, name := range slices.Sorted(maps.Keys(storiesWithoutUp)) {
+		for _, metric := range []string{"jobs", "load"} { // as series, and as their sum
+			t.Run(name+"/"+metric, func(t *testing.T) {
+				t.Parallel()
+				s := newSelector(t, cluster, fmt.Sprint(metric, i), "jobs")
+				if metric == "load" {
+					s.rule, s.dir = "sum(jobs)", t.TempDir()
+					s.with()
+				}
+				s.trustDelivery()
+				storiesWithoutUp[name](s, metric)
+			})
+		}
+	}
+}
+
+var storiesWithoutUp = map[string]func(s selector, metric string){
+	"a pair waits until its label is named": func(s selector, metric string) {
+		s.sendUplessPair("monitor")
+		s.restart(s.rule)
+		s.pass(time.Minute)
+		s.expectDoubt(metric)
+		s.also(func(cfg *Config) { cfg.ReplicaLabels = []string{"monitor"} })
+		s.pass(2 * time.Minute)
+		s.expectTotal(metric, 2, 3, 8, 8)
+	},
+	"both count once they are said to be distinct": func(s selector, metric string) {
+		s.sendUplessPair("monitor")
+		s.also(func(cfg *Config) { cfg.DistinctLabels = []string{"monitor"} })
+		s.pass(2 * time.Minute)
+		s.expectTotal(metric, 2, 3, 16, 16)
+	},
+	"or once one connection has brought both, and also after a restart": func(s selector, metric string) {
+		s.sendUplessPair("gpu")
+		s.sendOn(0, s.samples(s.at(5), `gpu="b"`, "jobs 8")...)
+		s.sendOn(0, s.samples(s.at(5), `gpu="a"`, "jobs 8")...)
+		s.wait(time.Second)
+		s.expectTotal(metric, 2, 3, 16, 16)
+		s.restart(s.rule)
+		s.sendOn(2, s.samples(s.at(6), `gpu="a"`, "jobs 8")...)
+		s.sendOn(3, s.samples(s.at(6), `gpu="b"`, "jobs 8")...)
+		s.pass(time.Minute)
+		s.expectTotal(metric, 6, 6, 16, 16)
+	},
+	"a label that some series lack marks no sender": func(s selector, metric string) {
+		s.sendInTurn(0, []string{`jobs{gpu="a"} 8`, "other 1"}, []string{`jobs{gpu="b"} 8`})
+		s.expectTotal(metric, 2, 3, 16, 16)
+	},
+	"only one of them has a label": func(s selector, metric string) {
+		s.sendInTurn(0, []string{"jobs 8"}, []string{`jobs{monitor="b"} 8`})
+		s.expectDoubt(metric)
+	},
+	"they differ in two labels, beside the exporter's own": func(s selector, metric string) {
+		s.sendInTurn(0, []string{`jobs{dc="a",env="x",gpu="0"} 4`, `jobs{dc="a",env="x",gpu="1"} 4`}, []string{`jobs{dc="b",env="y",gpu="0"} 4`, `jobs{dc="b",env="y",gpu="1"} 4`})
+		s.expectDoubt(metric)
+	},
+	"another metric has its own label of that name": func(s selector, metric string) {
+		own := []string{`heat{zone="0"} 1`, `heat{zone="1"} 1`}
+		s.sendInTurn(0, append([]string{`jobs{zone="a"} 8`}, own...), append([]string{`jobs{zone="b"} 8`}, own...))
+		s.expectDoubt(metric)
+	},
+	"only one of them has an up": func(s selector, metric string) {
+		s.sendInTurn(0, []string{`jobs{monitor="a"} 8`, `up{monitor="a"} 1`}, []string{`jobs{monitor="b"} 8`})
+		s.expectDoubt(metric)
+	},
+	"and that has no label": func(s selector, metric string) {
+		s.sendInTurn(0, []string{"jobs 8", "up 1"}, []string{`jobs{monitor="b"} 8`})
+		s.expectDoubt(metric)
+	},
+	"they scrape at different times": func(s selector, metric string) {
+		s.sendInTurn(7000, []string{`jobs{monitor="a"} 8`}, []string{`jobs{monitor="b"} 8`})
+		s.expectDoubt(metric)
+	},
+	"they name no instance": func(s selector, metric string) {
+		s.also(func(cfg *Config) { cfg.MachineLabel = "host" })
+		host := fmt.Sprintf(`jobs{instance="",host=%q,`, s.machine)
+		s.sendInTurn(0, []string{host + `monitor="a"} 8`}, []string{host + `monitor="b"} 8`})
+		s.expectDoubt(metric)
+	},
+	"one connection brings two values of an external label": func(s selector, metric string) {
+		s.withSender(func(l *listingSender) { l.external = "monitor: a" })
+		s.sendInTurn(0, []string{`jobs{monitor="a"} 8`, `jobs{monitor="b"} 8`})
+		s.expectDoubt(metric)
+	},
+}
+
+// sendInTurn sends six scrapes of each list of series on a connection of its own. Each list is so much later than the one before.
+func (s selector) sendInTurn(lag int64, lists ...[]string) {
+	for slot := range 6 {
+		for i, lines := range lists {
+			all := s.samples(s.at(slot)+int64(i)*lag, "", lines...)
+			for j := range all {
+				all[j].Labels = slices.DeleteFunc(all[j].Labels, func(l prompb.Label) bool { return l.Value == "" })
+			}
+			s.sendOn(i, all...)
+		}
+		s.pass(interval * time.Millisecond)
+	}
+	s.pass(time.Minute)
+}
+
+// expectDoubt checks that the 8 jobs of two senders are a hole, and do not add up.
+func (s selector) expectDoubt(metric string) {
+	s.t.Helper()
+	s.Drained()
+	if got := s.total(metric, 2, 3); len(got.Series) > 0 && got.Series[0].Lower[0] > 8 {
+		s.t.Fatalf("the exporter counts twice: %+v", got.Series)
+	}
+	s.awaitUnknown(metric, 2)
 }
 
 func TestOpenARestartForgetsThatATargetHasMoved(t *testing.T) {

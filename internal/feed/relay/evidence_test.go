@@ -78,7 +78,7 @@ func (s *site) pass(d time.Duration) {
 }
 
 // lateSeries sends two scrapes without counts. A series begins in the second, and comes only after some trouble.
-func (s selector) lateSeries(trouble func(late []prompb.TimeSeries)) {
+func (s selector) lateSeries(trouble func(late []prompb.TimeSeries), afterwards ...prompb.TimeSeries) {
 	s.rule = "sum(jobs)"
 	s.dir = s.t.TempDir()
 	s.trustDelivery()
@@ -90,6 +90,10 @@ func (s selector) lateSeries(trouble func(late []prompb.TimeSeries)) {
 	trouble(late)
 	s.send(late...)
 	s.pass(3 * time.Minute)
+	if len(afterwards) > 0 {
+		s.send(afterwards...)
+		s.wait(time.Second)
+	}
 	s.expect("target/node", "jobs{} 3", `jobs{} 3; jobs{a="1"} 40`)
 	s.expectSums(3, 43)
 }
@@ -566,7 +570,7 @@ var storiesOfEvidence = map[string]func(selector){
 			s.ahead += 20 * time.Second
 			s.start()
 			s.pass(15 * time.Second)
-		})
+		}, s.samples(s.at(2), "", "up 1")...) // that shows the late series, which came on a new connection, to be no other sender's
 	},
 	"no time settles a scrape until a sender that pauses for long has tried again": func(s selector) {
 		s.lateSeries(func([]prompb.TimeSeries) {

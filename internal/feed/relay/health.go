@@ -37,7 +37,7 @@ func (a *assembly) learnFirsts(v *view, s *sign, series scrape.Series) {
 
 // verdictOn returns what a view's whole scrape does not know, by its exporter's own word.
 func (a *assembly) verdictOn(v *view, samples []gathered) health.Verdict {
-	report := health.Report{Time: a.time, Target: v.labels, MaySelect: v.selectors.MaySelect, Metrics: func(yield func(string) bool) {
+	report := health.Report{Time: a.time, Target: v.labels, Selectors: v.selectors, Metrics: func(yield func(string) bool) {
 		for _, s := range samples {
 			if len(s.names)+len(s.sums) > 0 && !yield(s.series.Metric()) {
 				return

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
@@ -48,7 +47,7 @@ func TestAPlainStreamDoesNotCountTheZeroOfAFailedCollector(t *testing.T) {
 					first, second = second, first
 				}
 				s.send(first...)
-				if s.Drained(); strings.HasSuffix(order, "restart") && slot > 0 {
+				if s.Drained(); strings.HasSuffix(order, "restart") {
 					s.restart("slurm_queue_running")
 				}
 				s.send(second...)
@@ -63,39 +62,66 @@ func TestAPlainStreamDoesNotCountTheZeroOfAFailedCollector(t *testing.T) {
 	}
 }
 
-func TestOpenARestartSeparatesAFirstZeroFromItsExportersWord(t *testing.T) {
+func TestAnExportersWordOutlastsARestartAndOtherRules(t *testing.T) {
 	t.Parallel()
-	s := newSelector(t, nodetest.Start(t, 3), "n1")
-	s.restart("slurm_queue_running")
-	all := s.scrape(s.at(0), "", "slurm_queue_running 0", `slurm_exporter_collect_error{collector="queue"} 1`)
-	s.send(all[1:]...)
-	s.restart("slurm_queue_running")
-	s.send(all[0])
-	s.Drained()
-	var found error
-	if got := s.total("load", 0, 0); got.Complete && len(got.Series) > 0 {
-		found = fmt.Errorf("it is a complete %v", got.Series[0].Lower[0])
+	cluster := nodetest.Start(t, 3)
+	for i, ruleBefore := range []string{"slurm_queue_running", "other"} {
+		t.Run(ruleBefore, func(t *testing.T) {
+			t.Parallel()
+			s := newSelector(t, cluster, fmt.Sprint("n", i))
+			s.restart(ruleBefore)
+			all := s.scrape(s.at(0), "", "slurm_queue_running 0", `slurm_exporter_collect_error{collector="queue"} 1`)
+			s.send(all[1:]...)
+			s.restart("slurm_queue_running")
+			s.send(all[0])
+			s.send(s.scrape(s.at(1), "", "slurm_queue_running 8", `slurm_exporter_collect_error{collector="gpus"} 1`)...)
+			s.expectTotals("load", math.NaN(), 8)
+		})
 	}
-	knowntest.Open(t, "a complete 0", found)
 }
 
 func TestANewSpoolAsksWhetherASilentExporterHadSlurm(t *testing.T) {
 	t.Parallel()
 	cluster, unknown := nodetest.Start(t, 3), math.NaN()
-	for metric, silent := range map[string]float64{"slurm_cpus_total": unknown, "slurm_queue_running": unknown, "slurm_job_memory_usage": 0} {
-		t.Run(metric, func(t *testing.T) {
+	for i, c := range []struct {
+		metric, alsoSelected string
+		isSum                bool
+		// silent is the total while the exporter gives nothing, and later the same after it has given the metric again.
+		silent, later float64
+	}{
+		{"slurm_cpus_total", "", false, unknown, unknown},
+		{"slurm_queue_running", "", false, unknown, unknown},
+		{"slurm_queue_running", "", true, unknown, unknown},
+		{"slurm_job_memory_usage", "", false, unknown, 0},
+		{"slurm_job_memory_usage", "slurm_cpus_total", false, 0, 0},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			s := newSelector(t, cluster, strings.ReplaceAll(metric, "_", "-"), metric)
-			s.send(s.scrape(s.at(0), "", metric+" 8")...)
-			s.Drained()
-			s.dir = t.TempDir()
-			s.restart("")
-			for slot := 1; slot < 5; slot++ {
-				s.send(s.scrape(s.at(slot), "", "go_threads 1")...)
-				s.Drained()
+			s, stored := newSelector(t, cluster, fmt.Sprint("n", i), strings.Fields(c.metric+" "+c.alsoSelected)...), c.metric
+			if c.isSum {
+				rules := []Rule{{Name: c.metric, As: "renamed", Sum: true}}
+				s.dir, stored = t.TempDir(), "renamed_parts"
+				s.also(func(cfg *Config) { cfg.Rules, cfg.Series = rules, Parts(rules) })
 			}
-			s.send(s.scrape(s.at(5), "", metric+" 8")...)
-			s.expectTotals(metric, 8, silent, silent, silent, silent, 8)
+			for slot, gives := range []bool{true, false, false, false, true, false} {
+				line := map[bool]string{true: c.metric + " 8", false: "go_threads 1"}[gives]
+				s.send(s.scrape(s.at(slot), "", line)...)
+				s.pass(2 * interval * time.Millisecond)
+				s.Drained()
+				if slot == 0 {
+					s.dir = t.TempDir()
+					s.restart(s.rule)
+				}
+			}
+			if !c.isSum {
+				s.expectTotals(stored, 8, c.silent, c.silent, c.silent, 8, c.later)
+				return
+			}
+			// The target of parts begins only in slot 4, which is retracted too if the archive's answer comes after it.
+			for _, metric := range []string{"renamed", stored} {
+				s.expectTotals(metric, 8, unknown, unknown, unknown)
+				s.awaitUnknown(metric, 5)
+			}
 		})
 	}
 }

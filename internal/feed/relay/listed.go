@@ -31,7 +31,10 @@ type listings struct {
 
 // targetList is the targets of one sender.
 type targetList struct {
-	state *sender.State
+	// name is that of its notes. state is nil until the sender has been read, and filtering is then that of the notes.
+	name      name
+	state     *sender.State
+	filtering sender.Filtering
 	// targets has the targets of each job and instance, by identity.
 	targets map[instanceKey]map[string]*listedTarget
 	// dropped has the identities that have left the list, and when.
@@ -52,6 +55,7 @@ type listedTarget struct {
 	// declared is the latest scrape for which it has been declared unheard. It isSettled once nothing is left to declare.
 	declared  int64
 	isSettled bool
+	note      storedNote
 }
 
 // hearing has the times of a target's first up and first count, and when it last came by the relay's clock.
@@ -89,14 +93,12 @@ func (r *request) hearReport(name string, s *sent) {
 	r.heardReports = append(r.heardReports, heardReport{r.exporterOf("", s.labels), r.identityOfUp(all), times})
 }
 
-// noteHeard adds the request's reports. To do so again changes nothing, so it need not be undone.
+// noteHeard adds the request's reports. To do so again changes nothing, so only its notes are undone.
 func (r *request) noteHeard() {
 	for _, report := range r.heardReports {
-		if r.listings.heard[report.key] == nil {
-			r.listings.heard[report.key] = map[string]*hearing{}
-		}
 		h := cmp.Or(r.listings.heard[report.key][report.identity], &hearing{})
-		r.listings.heard[report.key][report.identity] = &hearing{earlier(h.up, report.up), earlier(h.count, report.count), r.now}
+		putUnder(r.listings.heard, report.key, report.identity, &hearing{earlier(h.up, report.up), earlier(h.count, report.count), r.now})
+		r.saveHeardOf(report.key)
 		r.listings.newest = max(r.listings.newest, report.up, report.count)
 	}
 }
@@ -112,13 +114,17 @@ func (r *request) reviewListings() {
 			r.joinListed(k, targets)
 			for _, target := range targets {
 				r.reviewListed(list, target)
+				r.saveAwaited(list, target, !target.isSettled && (target.isNew || target.since != 0))
 			}
 		}
-		list.leaving = slices.DeleteFunc(list.leaving, func(target *listedTarget) bool {
+		leaving := list.leaving
+		r.undo = append(r.undo, func() { list.leaving = leaving })
+		list.leaving = slices.DeleteFunc(slices.Clone(leaving), func(target *listedTarget) bool {
 			isDone := r.reviewListed(list, target)
 			if isDone {
 				r.endListedInSums(target, target.latest+r.interval/2)
 			}
+			r.saveAwaited(list, target, !isDone)
 			return isDone
 		})
 	}
@@ -135,10 +141,8 @@ func (r *request) updateList(list *targetList, state *sender.State) {
 		if target.since == 0 && t.Scraped != target.latest && r.isPlausible(t.Scraped) {
 			target.since, target.noticed = t.Scraped, r.now
 		}
-		if next[k] == nil {
-			next[k] = map[string]*listedTarget{}
-		}
-		target.latest, next[k][identity] = t.Scraped, target
+		target.latest = cmp.Or(t.Scraped, target.latest) // a sender that has restarted shows none
+		putUnder(next, k, identity, target)
 	}
 	patience := patienceAt(r.interval, keepMember)
 	dropped := map[string]int64{}
@@ -154,7 +158,7 @@ func (r *request) updateList(list *targetList, state *sender.State) {
 			}
 		}
 	}
-	*list = targetList{state, next, dropped, list.leaving}
+	*list = targetList{list.name, state, state.Filtering, next, dropped, list.leaving}
 	maps.DeleteFunc(r.listings.heard, func(_ instanceKey, targets map[string]*hearing) bool {
 		maps.DeleteFunc(targets, func(_ string, h *hearing) bool { return h.last < r.now-patience })
 		return len(targets) == 0
@@ -193,7 +197,7 @@ func (r *request) joinListed(k instanceKey, targets map[string]*listedTarget) {
 // must bring the count too. A target that no list has may be the listed one under other labels.
 func (r *request) firstHeard(list *targetList, k instanceKey, identity string) (first int64) {
 	timeOf := func(h *hearing) int64 {
-		if list.state.Filtering == sender.DropsNone {
+		if list.filtering == sender.DropsNone {
 			return max(h.up, h.count) * one(h.up != 0 && h.count != 0)
 		}
 		return h.up
@@ -202,7 +206,7 @@ func (r *request) firstHeard(list *targetList, k instanceKey, identity string) (
 		return timeOf(h)
 	}
 	for other, h := range r.listings.heard[k] {
-		if !r.isListed(k, other) {
+		if list.state != nil && !r.isListed(k, other) {
 			first = earlier(first, timeOf(h))
 		}
 	}
@@ -219,7 +223,7 @@ func (r *request) reviewListed(list *targetList, target *listedTarget) (isDone b
 	switch {
 	case first != 0 && first <= target.since+r.interval/2, r.scraped[[2]string{target.key.job, target.key.instance}]:
 		target.isSettled = true
-	case first == 0 && list.state.Filtering == sender.Hidden, target.declared == target.latest:
+	case first == 0 && list.filtering == sender.Hidden, target.declared == target.latest:
 		return true
 	case r.now < target.noticed+r.settling(): // it may be on its way
 		return false
@@ -337,7 +341,7 @@ func (r *Relay) isListedBeside(of *instance, v *view, o *outlet) bool {
 // isUnfiltered tells whether an exporter's sender shows that it sends all that it scrapes.
 func (r *Relay) isUnfiltered(k instanceKey) (is bool) {
 	for _, list := range r.listings.lists {
-		if len(list.targets[k.anywhere()]) > 0 && list.state.Filtering != sender.DropsNone {
+		if len(list.targets[k.anywhere()]) > 0 && list.filtering != sender.DropsNone {
 			return false
 		}
 		is = is || len(list.targets[k.anywhere()]) > 0

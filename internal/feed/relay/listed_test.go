@@ -134,6 +134,46 @@ var storiesOfLists = map[string]func(selector){
 		s.awaitUnknown("jobs", 1, `rack="b"`)
 		s.awaitUnknown("load", 1, `rack="b"`)
 	},
+	"a target that is listed just before a restart is not forgotten": func(s selector) {
+		s.with("jobs,min=0")
+		l := s.withSender(plainSender)
+		l.lists(s.at(0), `job="gpu"`)
+		s.restart("")
+		l.lists(s.at(1))
+		s.pass(2 * time.Minute)
+		s.awaitUnknown("jobs", 0)
+	},
+	"nor is it if the sender is then down": func(s selector) {
+		s.with("jobs,min=0")
+		l := s.withSender(plainSender)
+		l.lists(s.at(0), `job="cpu"`, `job="gpu"`)
+		s.send(s.scrape(s.at(0), `job="cpu"`, "jobs 5")...)
+		s.Stop()
+		l.isDown = true
+		l.reader, _ = sender.NewReader(sender.Config{URL: l.reader.String()})
+		s.start()
+		s.pass(2 * time.Minute)
+		s.awaitHole("target/gpu", 0)
+	},
+	"nor if it is first scraped while the relay is stopped": func(s selector) {
+		s.with("jobs,min=0")
+		l := s.withSender(plainSender)
+		l.lists(0, `job="gpu"`)
+		s.restart("")
+		l.lists(s.at(0), `job="gpu"`)
+		s.pass(2 * time.Minute)
+		s.awaitUnknown("jobs", 0)
+	},
+	"a restart does not forget that a listed target has been heard": func(s selector) {
+		s.dir = s.t.TempDir()
+		s.restart("sum(jobs)")
+		l := s.withSender(plainSender)
+		l.lists(s.at(0), "")
+		s.send(s.scrape(s.at(0), "", "jobs 5")...)
+		s.restart(s.rule)
+		s.pass(2 * time.Minute)
+		s.expectTotal("load", 0, 0, 5, 5)
+	},
 	"a sum waits for them too, also over a restart": func(s selector) {
 		s.dir = s.t.TempDir()
 		s.restart("sum(jobs)")

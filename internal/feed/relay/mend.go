@@ -56,8 +56,7 @@ func (j *judge) reason(o *obstacle) (why, mend string) {
 	case sitesUntold:
 		return siteAdvice, oneSite
 	case sendersUntold:
-		of := j.instanceOf(o.series)
-		return doubleAdvice(j.viewOfUp(of, o.series).labels, j.viewOfUp(of, o.other).labels), ""
+		return o.advice, ""
 	case reselected:
 		return "a scrape came as its sum was added or widened, so part of it may have been ignored. If the sender was stopped then, say so",
 			wholeBefore(j.summedSince(j.rule) + ordinarySkew.Milliseconds())

@@ -22,6 +22,11 @@ type origin struct {
 	counted int64
 	// heard is when it last came, by the relay's clock, to within a day.
 	heard int64
+	// ownLabels has the proofs of upless.go, in order. firsts serves to find them, by metric, and all copies share it.
+	ownLabels []uint64
+	firsts    map[string][]firstSeries
+	// admissions are those of disowned.go.
+	admissions []admission
 
 	// books has the sources in whose books it is.
 	books   []key
@@ -178,6 +183,9 @@ func (r *Relay) loadNotes(hasSources bool) error {
 		case n.kind == sendersNote:
 			r.instance(n.senders.key, now).senderOf = n.senders.senderOf
 			return nil
+		case n.kind == awaitedNote:
+			r.resumeAwaited(&n, now)
+			return nil
 		case n.kind == censusNote:
 			r.resumeCensus(&n, now)
 			return nil
@@ -294,6 +302,8 @@ const (
 	sitesNote
 	// See recalled.go for this one.
 	recalledNote
+	// See awaited.go for this one.
+	awaitedNote
 )
 
 // name names a source in the spool.
@@ -326,6 +336,7 @@ type note struct {
 	pairLabels pairLabels
 	sites      siteValues
 	recalled   recalled
+	awaited    awaitedTarget
 }
 
 func (n *note) encode() []byte {
@@ -370,6 +381,10 @@ func (n *note) code(c *coder) {
 		c.ints(&n.instance, &n.origin.counted, &n.origin.heard)
 		codeList(c, &n.origin.proofs, c.hash)
 		skipCounts(c)
+		if o := &n.origin; c.reading && len(c.b) > 0 || len(o.ownLabels)+len(o.admissions) > 0 { // an earlier release has neither
+			codeList(c, &o.ownLabels, c.hash)
+			codeList(c, &o.admissions, func(a *admission) { a.code(c) })
+		}
 	case enrolmentNote:
 		e := &n.enrolment
 		c.texts(&e.id)
@@ -396,6 +411,8 @@ func (n *note) code(c *coder) {
 	case recalledNote:
 		c.texts(&n.recalled.selection)
 		c.ints(&n.recalled.to)
+	case awaitedNote:
+		n.awaited.code(c)
 	case sitesNote:
 		n.sites.code(c)
 	case sendersNote:

@@ -190,7 +190,10 @@ func New(cfg Config) *Relay {
 		r.resumeSpellings()
 		cfg.Spool.Select(cfg.rulesByFlag())
 	}
-	r.listings = listings{lists: make([]targetList, len(cfg.Senders)), heard: map[instanceKey]map[string]*hearing{}}
+	r.listings = listings{heard: map[instanceKey]map[string]*hearing{}}
+	for i := range cfg.Senders {
+		r.listings.lists = append(r.listings.lists, targetList{name: r.recalledName(i), targets: map[instanceKey]map[string]*listedTarget{}})
+	}
 	r.namesakes, r.soundTo, r.leastRoom = map[instanceKey][]*instance{}, map[string]int64{}, leastRoom
 	r.unfiltered, r.censuses = map[jobRule]run{}, map[instanceKey]*census{}
 	r.clock = clock{settling: r.settling(), callers: map[string]*caller{}}
@@ -420,8 +423,9 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 		return status, err
 	}
 	in := &request{Relay: r, now: r.Now().UnixMilli(), interval: int64(interval), sender: sender, program: req.UserAgent(), packet: came}
-	if len(r.Senders) == 0 { // or their lists say which targets have one sender
-		in.connection = connectionOf(req)
+	in.carrier = connectionOf(req)
+	if len(r.Senders) == 0 && !forwarders.MatchString(req.UserAgent()) { // their lists say which targets have one sender
+		in.connection = in.carrier
 	}
 	if err := in.read(body, decoders[came.proto]); errors.Is(err, errLongLabels) {
 		return http.StatusRequestEntityTooLarge, err
@@ -480,6 +484,8 @@ func (r *request) store() error {
 		r.takeCensus()
 		r.addProofs()
 		r.gather()
+		r.proveOwnLabels()
+		r.disown()
 		r.saveJoined()
 		r.assembleDue()
 		r.saveGatherings()
@@ -501,7 +507,7 @@ func (r *request) store() error {
 	for i := len(r.undo) - 1; i >= 0 && err != nil; i-- {
 		r.undo[i]()
 	}
-	if err != nil && len(r.deliveries)+len(r.sightings)+len(r.proofs)+len(r.repacked)+len(r.incoming)+len(r.due) > 0 {
+	if err != nil && len(r.deliveries)+len(r.sightings)+len(r.proofs)+len(r.admissions)+len(r.repacked)+len(r.incoming)+len(r.due) > 0 {
 		return err
 	} else if err == nil {
 		r.keepCopies()

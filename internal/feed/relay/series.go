@@ -105,17 +105,20 @@ type request struct {
 	now, interval int64
 	// sender is the host that the request came from, and program its User-Agent.
 	sender, program string
-	// connection is as in [connectionOf], and joined has the instances of which that has shown two views to have one sender.
-	connection int64
-	joined     []*instance
-	deliveries []*delivery
-	bySource   map[key]*delivery
+	// carrier is as in [connectionOf]. So is connection, if that shows targets to have one sender, and it is zero otherwise.
+	// joined has the instances of which it has shown that.
+	carrier, connection int64
+	joined              []*instance
+	deliveries          []*delivery
+	bySource            map[key]*delivery
 	// sightings holds what series say of the labels that are passed on, by machine.
 	sightings    map[string][]sighting
 	relabellings map[string]*relabelling
 	taken        []takenSeries
 	// proofs are the ups that have replica labels.
 	proofs []identity
+	// admissions are its health series that tell of a failure.
+	admissions []heardAdmission
 	// sitesChanged says that it has changed what the relay knows of the label site.
 	sitesChanged bool
 	// heardReports are its ups and counts, if the relay reads its senders.
@@ -196,7 +199,7 @@ func (r *request) read(message []byte, decode decoder) error {
 		r.bring(name, s, wanted)
 		r.countSeries(name, s)
 		r.hearReport(name, s)
-		r.hearDisowning(name, s)
+		r.hearAdmission(name, s)
 		if wanted {
 			r.unwritten += unwritten
 		} else {
@@ -332,9 +335,6 @@ func (r *request) take(s *sent, rule *Rule) (refused int) {
 		}
 		r.reject(1, unusableTime, rule.Name, machine, given.Timestamp, futureSlack)
 		a.unusable = a.unusable || isReal(given)
-	}
-	if rule.mayBeDisowned() {
-		d.disowned = append(d.disowned, r.targets.disownedAmong(a.samples, a.instance, d.key)...)
 	}
 	r.taken = append(r.taken, takenSeries{a.instance, a.others, d, from, len(d.samples)})
 	if a.unusable { // its machine must still show as a hole

@@ -32,7 +32,7 @@ type targets struct {
 	fed map[key]bool
 	// named holds the machine of each target that has given a series, by [anySibling].
 	named    map[int64]string
-	supplies map[supplyKey]*supply
+	supplies map[supplyKey]map[string]bool
 }
 
 type job struct {
@@ -69,6 +69,7 @@ func (t *targets) gives(machine, job string, target int64, rule *Rule) {
 	own.gives[rule], own.signs[rule] = true, true
 	t.noteFed(key{machine, rule})
 	t.named[anySibling(target)] = machine
+	t.noteSupply(target, key{machine, rule})
 	if job == "" { // a recording rule has dropped the label
 		for name := range t.machines[machine] {
 			t.job(name).gives[rule] = true
@@ -99,9 +100,7 @@ func (t *targets) resume(k key, target int64) {
 	t.makeRoom()
 	if target != 0 {
 		t.named[anySibling(target)] = k.machine
-	}
-	if target != 0 && k.rule.mayBeDisowned() {
-		t.supply(target, k.rule).machines[k.machine] = true
+		t.noteSupply(target, k)
 	}
 }
 

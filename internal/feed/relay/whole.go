@@ -39,6 +39,8 @@ const (
 type obstacle struct {
 	kind          obstacleKind
 	series, other *series
+	// advice is set for sendersUntold.
+	advice string
 	// wake is when it may have passed, by the relay's clock, or zero if time alone will not end it.
 	wake int64
 	// mend is the flag that would end it, once it has been explained.
@@ -94,7 +96,7 @@ func (j *judge) obstacleTo(s *addition) *obstacle {
 	if o := j.untilSettled(s); o != nil {
 		return o
 	}
-	if o := cmp.Or(j.untoldTwins(s.time), j.objectionOfDoubles(s), j.objectionOfPartsSites(s)); o != nil {
+	if o := cmp.Or(j.untoldTwins(s.time), j.objectionOfDoubles(s), j.objectionOfCopies(s), j.objectionOfPartsSites(s)); o != nil {
 		return o
 	}
 	var found *obstacle

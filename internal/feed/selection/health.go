@@ -57,6 +57,17 @@ func (set Set) MaySelect(prefix string) bool {
 	})
 }
 
+// Renamed returns the exporter's name for each metric that is stored under another.
+func (set Set) Renamed() map[string]string {
+	renamed := map[string]string{}
+	for _, s := range set {
+		if s.as != "" {
+			renamed[s.as] = s.metric()
+		}
+	}
+	return renamed
+}
+
 // Amend returns a target's scrape with the samples that say what it does not know, as far as that is selected.
 func (set Set) Amend(taken scrape.Scrape, v health.Verdict, target *wire.Target) (scrape.Scrape, error) {
 	if len(v.Failures)+len(v.Unknown) == 0 {

@@ -109,8 +109,7 @@ func (tx *Tx) answer(record *health.Record, key string, metrics []string, source
 	if q == nil {
 		return
 	}
-	proofs := slices.DeleteFunc(slices.Clone(metrics), func(metric string) bool { return selection.IsReport(metric) || !q.Proof.Covers(metric) })
-	until := record.Answer(key, len(proofs) > 0)
+	proofs, until := record.Answer(key, slices.DeleteFunc(slices.Clone(metrics), selection.IsReport))
 	for _, source := range sources {
 		if t := source.target; t != nil && t.Labels["job"] == q.Job && slices.ContainsFunc(proofs, t.Allows()) {
 			tx.touch(source)
