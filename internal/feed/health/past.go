@@ -63,7 +63,7 @@ func (v *Verdict) questionAboutSlurm(hadSpoken bool) *Question {
 	return q
 }
 
-// covered returns those of some stored metrics whose names at the exporter a failure covers.
+// covered returns the stored metrics that a failure covers under their exporter's names.
 func (q *Question) covered(stored []string, by scrape.Failure) []string {
 	return slices.DeleteFunc(slices.Clone(stored), func(metric string) bool { return !by.Covers(cmp.Or(q.Renamed[metric], metric)) })
 }

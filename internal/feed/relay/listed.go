@@ -31,7 +31,7 @@ type listings struct {
 
 // targetList is the targets of one sender.
 type targetList struct {
-	// name is that of its notes. state is nil until the sender has been read, and filtering is then that of the notes.
+	// name stands for the sender in notes. Until the sender has been read, state is nil, and filtering comes from the notes.
 	name      name
 	state     *sender.State
 	filtering sender.Filtering

@@ -25,7 +25,7 @@ type origin struct {
 	// ownLabels has the proofs of upless.go, in order. firsts serves to find them, by metric, and all copies share it.
 	ownLabels []uint64
 	firsts    map[string][]firstSeries
-	// admissions are those of disowned.go.
+	// admissions has what the exporter has said of failed collectors; see disowned.go.
 	admissions []admission
 
 	// books has the sources in whose books it is.
