@@ -8,6 +8,6 @@
 
 **Fix.** Where a merge cuts a term short, a stream that takes a metric over from one of its targets begins with the next term. So does a target that takes one over from a stream.
 
-**Not covered.** The merge can move only a source that is declared. We read, and did not play, that the same stretch stays without a hole if the stream is first declared after the restore, and none of its samples were due then.
+The merge can move only a source that is declared. For a stream that takes over after the restore, the spool does the same: it is due from the term with which the machine began again. We found that case by reading, and no list reaches it. If the metric was really dropped in between, that time is a needless hole.
 
-**Tests.** `TestARestoreLeavesNoTimeBetweenATargetAndAStreamOfOneMetric`, and the list `restore-leaves-time-between-series-and-stream`.
+**Tests.** `TestARestoreLeavesNoTimeBetweenATargetAndAStreamOfOneMetric`, `TestAStreamIsDueFromWhereARestoreEndedItsSeries`, and the list `restore-leaves-time-between-series-and-stream`.

@@ -32,6 +32,12 @@ func (d *declarer) lacks(source *Source, grades grade) []listings.Lack {
 	if source.term == 0 && source.Seq > 0 && source.first != 0 { // its first readings may all have failed
 		all = append(all, sighting{Span: source.slotAt(source.first), grade: due})
 	}
+	for _, term := range d.known[source.Machine] {
+		// The machine was declared anew there, and a restore has put a target before it. Nobody has said that the metric ended.
+		if since := timeOf(&term).From; since != 0 && term.Start != nil && *term.Start == since && !source.cededAt(since).Empty() {
+			all = append(all, sighting{Span: model.Span{From: since, To: since + 1}, grade: due})
+		}
+	}
 	var asked []listings.Sighting
 	for _, seen := range all {
 		if seen.grade&grades == 0 {
