@@ -38,7 +38,7 @@ func (o *outcome) check(ctx context.Context, w *exporters.World) {
 			truth, t.err = o.truth(ctx, w, t.end)
 		}
 		if t.err == nil {
-			t.checked, t.err = truth.judge(t.body, strings.HasPrefix(o.text, "topk") || strings.HasPrefix(o.text, "bottomk"))
+			t.checked, t.err = truth.judge(t.body, leewayOf(o.text))
 		}
 	}
 }
@@ -116,15 +116,30 @@ func variantsOf(body []byte) (map[string]figures, error) {
 	return variants, err
 }
 
-// within tells whether a true value lies between two bounds, but for rounding. A value that is no number has no bounds.
-func within(v, lower, upper float64) bool {
-	slack := 1e-9 * (1 + min(math.Abs(v), math.MaxFloat64))
+// leeway is how a right answer may differ from the engine's.
+type leeway struct {
+	// ties may fall either way, so that an exact point stands for another series' point of the same value.
+	ties bool
+	// slack is by how much a value may be off, beside a billionth of itself.
+	slack float64
+}
+
+func leewayOf(expression string) leeway {
+	l := leeway{ties: strings.HasPrefix(expression, "topk") || strings.HasPrefix(expression, "bottomk"), slack: 1e-9}
+	if strings.Contains(expression, "deriv(") { // the engine's sums of 10¹¹ bytes cancel, which takes about 10⁻⁷ from each slope
+		l.slack = 1e-5
+	}
+	return l
+}
+
+// within tells whether a true value lies between two bounds. A value that is no number has no bounds.
+func (l leeway) within(v, lower, upper float64) bool {
+	slack := l.slack + 1e-9*min(math.Abs(v), math.MaxFloat64)
 	return math.IsNaN(v) || lower-slack <= v && v <= upper+slack
 }
 
 // judge returns how many true points an answer allows for, and an error unless that is all, and each exact point is true.
-// If ties may fall either way, an exact point may stand for another series' point of the same value.
-func (truth figures) judge(body []byte, ties bool) (checked int, err error) {
+func (truth figures) judge(body []byte, l leeway) (checked int, err error) {
 	variants, err := variantsOf(body)
 	if err != nil {
 		return 0, err
@@ -133,12 +148,12 @@ func (truth figures) judge(body []byte, ties bool) (checked int, err error) {
 	holds := func(name string, t int64, v float64) bool {
 		low, found := lower.at(name, t)
 		high, _ := upper.at(name, t)
-		return found && within(v, low, high)
+		return found && l.within(v, low, high)
 	}
 	for name, c := range exact {
 		for t, v := range c.values {
 			want, found := truth.at(name, t)
-			if (!found || !within(want, v, v) || math.IsNaN(want) != math.IsNaN(v)) && (!ties || !truth.hasValue(t, v)) {
+			if (!found || !l.within(want, v, v) || math.IsNaN(want) != math.IsNaN(v)) && (!l.ties || !truth.hasValue(t, v, l)) {
 				return 0, fmt.Errorf("%s at %d is given as exactly %v, but is %v (present: %t)", name, t, v, want, found)
 			}
 		}
@@ -154,7 +169,7 @@ func (truth figures) judge(body []byte, ties bool) (checked int, err error) {
 			_, isExact := exact.at(name, t)
 			_, isListed := lower.at(name, t)
 			switch {
-			case isExact, holds(name, t, v), ties && (exact.hasValue(t, v) || lower.hasValue(t, v)):
+			case isExact, holds(name, t, v), l.ties && (exact.hasValue(t, v, l) || lower.hasValue(t, v, l)):
 			case !isListed && slices.ContainsFunc(standIns, func(other string) bool { return holds(other, t, v) }):
 			default:
 				return 0, fmt.Errorf("%s at %d is %v, for which the answer does not allow", name, t, v)
@@ -165,10 +180,10 @@ func (truth figures) judge(body []byte, ties bool) (checked int, err error) {
 	return checked, nil
 }
 
-func (f figures) hasValue(t int64, v float64) bool {
+func (f figures) hasValue(t int64, v float64, l leeway) bool {
 	for _, c := range f {
 		other, found := c.values[t]
-		if found && within(other, v, v) {
+		if found && l.within(other, v, v) {
 			return true
 		}
 	}

@@ -27,7 +27,7 @@ func TestTheJudgeFindsWrongAnswers(t *testing.T) {
 		bounds(strings.Replace(unseen, `"a"`, `"b"`, 1), "0", "9"): false,
 		bounds(own, "6", "7") + "," + bounds(unseen, "0", "9"):     false,
 	} {
-		_, err := truth.judge([]byte(`{"data":{"result":[`+result+`]}}`), false)
+		_, err := truth.judge([]byte(`{"data":{"result":[`+result+`]}}`), leewayOf("x"))
 		if (err == nil) != right {
 			t.Errorf("[%s] is right: %t, but the judge says: %v", result, right, err)
 		}

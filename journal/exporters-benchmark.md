@@ -1,0 +1,57 @@
+# A benchmark of dashboards on exporters' series
+
+## The problem
+
+Most questions come through Grafana and vmalert, about exporters with a thousand series. `lacuna bench peers --wide` had eight series a machine and three panels, of which one was PromQL.
+It showed Lacuna level with VictoriaMetrics or ahead. A trial with a real node_exporter's series showed it behind by 1.7 to 4 times, and showed that the manual's figure for disk misled.
+So nothing could be tuned until the benchmark had such data. [The manual](../docs/internals/measuring.md#dashboards-of-exporters) describes `--exporters`.
+
+## Choices
+
+| question | options | choice |
+|---|---|---|
+| Where do the series come from? | a recorded reply; a table of shapes | A table, written from the names in a reply of node_exporter on 32 cores and from which of them changed. It needs no file, and has 961 series |
+| Who judges an answer? | the peer; a Prometheus server; Prometheus's engine on the generator | The engine. The peer extrapolates rates differently, and differed by over 1% in a tenth of the trial's points. Each series has its own random numbers, so the engine plays only those that it selects, and nothing is stored |
+| Which truth? | values in the holes; nothing in them | Nothing. The plain address must allow for that truth, and `/observed` must show just it, so one evaluation checks both. Bounds against other truths are left to the tests of `promapi` and `bounds` |
+| One store after the other, or in turn? | | In turn, panel by panel, since the host's load changes from minute to minute. Idle nodes then take a little from the peer, and are counted in their own processor time |
+| Is the peer merged? | | Only to be weighed. Merging slows its short ranges |
+| How is a cache kept out? | | A fresh asking moves the steps by 7,013 ms. That defeats any cache of steps, in either store |
+| Processor time | ticks of `/proc`; the scheduler's clock | The clock. A tick is 10 ms, and a machine's panel takes 2 |
+
+Two first results were the judge's faults.
+
+- It let a sample count for 45 s from its own time. A hold counts from the beginning of the slot, so the truth now has a stale marker there.
+- It found `deriv` of 2 × 10¹¹ bytes off by 10⁻⁷. The engine adds the raw values and their products with time, which then cancel. Lacuna first takes off the first value. The judge now allows 10⁻⁵ for slopes.
+
+## 448d370c
+
+These are single runs, with 120 machines at ten sites for 26 hours, which is 375 million samples. Three nodes, the peer and the client shared four cores of a host with a load of 40 to 90.
+The peer is VictoriaMetrics 1.151.0, built with cgo. Each figure is how many times as fast Lacuna is, at the plain address and then at `/observed`.
+
+| | the panels for tuning | held out | to reach |
+|---|---|---|---|
+| a site and all sites, fresh | 0.54; 0.32 | 0.53; 0.33 | 2 |
+| the same by processor time | 0.53; 0.31 | 0.48; 0.29 | |
+| the same, sliding | 0.26; 0.15 | 0.17; 0.10 | 1.5 |
+| one machine, fresh, an hour | 0.55; 0.56 | 0.59; 0.67 | 0.8 |
+| the same, a day | 0.55; 0.59 | 0.38; 0.36 | 0.8 |
+| rules | 0.73; 0.47 | 0.72; 0.49 | 2 |
+| look-ups | 0.07 | 0.13 | 0.5 |
+| the worst fresh panel | 0.035, `quantile_over_time` | 0.036, `stddev_over_time` | 0.5 |
+| the worst sliding panel | 0.0015 | 0.006 | 0.5 |
+| the worst look-up | 0.0006, `labels` | 0.0008 | |
+
+No question was refused, and 11 million figures agreed with the engine. The ratios are near those of the trial with real replies.
+A sliding day in steps of two minutes asks the very same question three times in four, which the peer answers from its cache in about a millisecond.
+
+Loading took 198 ns of processor time a sample for three copies, against 444 for the peer's one.
+
+## Disk
+
+| bytes a sample | Lacuna | the peer, merged | the peer, as loaded |
+|---|---|---|---|
+| this generator, 120 machines, 26 hours | 0.58 | 0.67 | 0.78 to 0.88 |
+| the trial's generator, which followed two real replies; 500 machines, 30 hours | 0.61 | 0.56 | 0.65 |
+| an hour of a real exporter, played by 50 machines, in that trial | 1.03 | 1.22, and 0.65 of index | |
+
+So the two are about level, and which is ahead depends on the generator. The manual's 1.89 against 1.13 was for scrapes of eight series, which bear much of a six-byte digest.
