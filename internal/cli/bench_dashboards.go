@@ -13,7 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/sim/exporters"
 )
 
-// dashboardsFlags are those of "bench peers --exporters".
+// dashboardsFlags are the flags that only "bench peers --exporters" takes.
 type dashboardsFlags struct {
 	Exporters bool           `help:"Measure PromQL's panels, rules and look-ups, on about 1,000 series a machine."`
 	Hours     int64          `default:"26" help:"Length of the history (default: ${default})."`

@@ -251,9 +251,10 @@ func (t trial) entriesFor(series labels.Labels) (entries []string) {
 		return []string{series.String()}
 	}
 	series.Range(func(l labels.Label) {
-		if t.endpoint == "labels" {
+		switch t.endpoint {
+		case "labels":
 			entries = append(entries, l.Name)
-		} else if t.endpoint == "label/"+l.Name+"/values" {
+		case "label/" + l.Name + "/values":
 			entries = append(entries, l.Value)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	prom "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
@@ -24,7 +25,7 @@ func (t *Target) shape(i int) *shape {
 // labels returns the labels of a target's series number i, as Lacuna answers them.
 func (t *Target) labels(i int) labels.Labels {
 	s := t.shape(i)
-	pairs := []string{labels.MetricName, s.metric, "site", t.Site, "machine", t.Machine, "job", t.Job, "instance", t.Instance}
+	pairs := []string{prom.MetricNameLabel, s.metric, "site", t.Site, "machine", t.Machine, "job", t.Job, "instance", t.Instance}
 	for _, l := range s.labels {
 		if l.Name == "machine" {
 			l.Name = "exported_machine"
@@ -67,7 +68,7 @@ func (t *track) sample(m *moment) (at int64, v float64, stored bool) {
 func (w *World) Select(matchers ...*labels.Matcher) (found []storage.Series) {
 	for _, t := range w.Targets {
 		for i := range len(t.shapes) + 1 {
-			if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == labels.MetricName && !m.Matches(t.shape(i).metric) }) {
+			if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == prom.MetricNameLabel && !m.Matches(t.shape(i).metric) }) {
 				continue
 			}
 			own := t.labels(i)
