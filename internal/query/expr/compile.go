@@ -122,6 +122,7 @@ func (e *evaluation) compile(holes holeRule) (*program, error) {
 			"join them with regular expressions, or split it", n, maxSelectors)
 	}
 	c.checkSummed()
+	c.checkOneName()
 	whole := scope{when: func(at Instants) (Instants, float64) { return at, 0 }}
 	c.counted[e.Expr] = e.ShowsMissing || slices.Contains(c.variantsOf(e.Expr), Missing)
 	c.root = c.node(e.Expr, whole)
