@@ -15,10 +15,9 @@ And one substitute was cut wherever another began or ended, which made its level
 The first mend made its metric unknown for a hold after each stretch that is taken in, and the rest of a longer hole still counted as nothing.
 It is now unknown up to the metric's next source (`breaksOf`), and for only a hold if none follows. A substitute has no end, so a sum that is added and dropped without a link, and comes back later, leaves a needless hole in between.
 
-With a relay in virtual time, this showed only for a metric that had once been series. A wholly new sum, and new series, had their holes already.
+With a relay in virtual time, this showed only for a metric that had once been series. Missing scrapes before the sum's first reading were [another bug](silence-without-a-link-counts-as-nothing.md).
 
-**Still open**, for such a sum. A substitute begins with its first reading, so missing scrapes before that count as a complete 0. The spool would have to date the sum from the relay's start.
-And all its time is a complete 0 until the first take-in. Before that correction, the catalog cannot tell a stream's substitute from a void's replacement.
+**Still open**, for such a sum. All its time is a complete 0 until the first take-in. Before that correction, the catalog cannot tell a stream's substitute from a void's replacement.
 That is a few seconds after the link returns. In one story, with two changes of a label and a target that stayed down, it was only after the target's next scrape.
 
 **Test.** `TestWhateverIsTakenInAMetricHasOneSourceAtATime`, and the five after it.

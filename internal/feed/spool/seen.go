@@ -31,6 +31,8 @@ const (
 	scraped
 	// refused means that the archive has declined to cover it. Its target has only the rules that are lacking.
 	refused
+	// unheard means that the machine was silent under new flags. Its target has what those can give; see pastsilence.go.
+	unheard
 )
 
 // maxSightings is the most that a source keeps apart of one grade and target. Beyond that the nearest are joined.
@@ -59,7 +61,7 @@ func (s *Source) see(next sighting) {
 // mayJoin tells whether the time between two like sightings may pass for theirs. Only scrapes and refusals may, since a retirement
 // or a handover could lie in that time. They may not if another target lies in it.
 func (s *Source) mayJoin(a, b sighting) bool {
-	return a.grade&(due|unsaved) == 0 && !slices.ContainsFunc(s.seen, func(other sighting) bool {
+	return a.grade&(due|unsaved|unheard) == 0 && !slices.ContainsFunc(s.seen, func(other sighting) bool {
 		return other.grade == a.grade && !other.isLike(a) && min(a.To, b.To) <= other.From && other.From < max(a.From, b.From)
 	})
 }

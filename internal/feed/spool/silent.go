@@ -38,6 +38,7 @@ func (s *Spool) Select(rules map[string][]client.Rule) {
 		s.state.Selected = since
 		s.keptTrouble(s.commit(nil, nil))
 	}
+	s.findUnheard()
 }
 
 // silence is the sources of a machine that has had no sample since some flag was given.
@@ -54,10 +55,7 @@ func (s *Spool) silences() (silent map[string]*silence, mayGrow bool) {
 	if s.selected == nil {
 		return nil, !s.cfg.OwnMachine
 	}
-	var newest int64
-	for _, since := range s.state.Selected {
-		newest = max(newest, since)
-	}
+	newest := s.newestFlag()
 	silent, heard := map[string]*silence{}, map[string]bool{}
 	for _, source := range s.byName {
 		switch isDue := time.Since(s.opened) > 2*source.step(); {
@@ -183,20 +181,19 @@ func (d *declarer) silenceEnd(ctx context.Context, sources []Source, from int64)
 func (d *declarer) addSilentTails(wanted entries, latest *client.Machine, of *silence) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	bySince := map[int64][]client.Rule{}
-	for _, flag := range slices.Sorted(maps.Keys(d.selected)) {
-		if since := d.state.Selected[flag]; since > of.last {
-			bySince[since] = append(bySince[since], d.selected[flag]...)
-		}
-	}
-	for since, rules := range bySince {
-		name, period := fmt.Sprintf("%s%08x", tailPrefix(wire.SilentTarget), uint32(since)), of.sources[0].Period
+	for since, rules := range d.rulesGivenAfter(of.last) {
+		name, period := silentTailOf(since), of.sources[0].Period
 		if len(rules) > 0 && len(livesOf(d.known[latest.Name], name)) == 0 {
 			wanted.of(latest.Name, latest.Term).Streams[name] = client.Stream{
 				Period: period, Hold: period, Target: bare(&client.Target{Profile: rules}), Waiting: new(max(since, of.next, timeOf(latest).From)),
 			}
 		}
 	}
+}
+
+// silentTailOf names the open tail for the flags that were given at some time.
+func silentTailOf(since int64) string {
+	return fmt.Sprintf("%s%08x", tailPrefix(wire.SilentTarget), uint32(since))
 }
 
 func isSilentTail(name string) bool { return strings.HasPrefix(name, tailPrefix(wire.SilentTarget)) }

@@ -69,8 +69,9 @@ func (d *declarer) declareUncounted(ctx context.Context) (release func(*Source),
 	wanted, asked, passes := entries{}, map[*Source][]sighting{}, map[*Source]map[uint64]model.Span{}
 	d.mu.Lock()
 	for i := range d.copies {
-		if source := d.sources[d.copies[i].id]; source != nil && (source.has(scraped) || source.lacksTail) {
+		if source := d.sources[d.copies[i].id]; source != nil && (source.has(scraped|unheard) || source.lacksTail) {
 			asked[source], passes[source] = source.seen, d.addTails(wanted, source)
+			d.addPastSilences(wanted, source)
 		}
 	}
 	d.mu.Unlock()
@@ -85,7 +86,7 @@ func (d *declarer) declareUncounted(ctx context.Context) (release func(*Source),
 		source.passes, source.lacksTail = passes[source], false
 		if !d.refusedTails[source.Machine] && len(livesOf(d.known[source.Machine], source.Metric)) > 0 {
 			source.unsee(func(s sighting) bool {
-				return s.grade == scraped && slices.Contains(seen, s) && source.passes[s.target.shape].To != model.MaxTime
+				return slices.Contains(seen, s) && (s.grade == unheard || s.grade == scraped && source.passes[s.target.shape].To != model.MaxTime)
 			})
 			d.unsaved[source] = true
 		}

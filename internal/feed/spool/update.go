@@ -88,6 +88,7 @@ func (s *Spool) update(take func(*Tx)) (err error) {
 		return tx.err
 	}
 	tx.noteSightings()
+	tx.noteEndedSilences()
 	tx.noteSpells()
 	tx.crossChanges()
 	for source := range tx.before {
