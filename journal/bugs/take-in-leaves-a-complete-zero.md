@@ -17,7 +17,7 @@ It is now unknown up to the metric's next source (`breaksOf`), and for only a ho
 
 With a relay in virtual time, this showed only for a metric that had once been series. Missing scrapes before the sum's first reading were [another bug](silence-without-a-link-counts-as-nothing.md).
 
-**Still open**, for such a sum. All its time is a complete 0 until the first take-in. Before that correction, the catalog cannot tell a stream's substitute from a void's replacement.
-That is a few seconds after the link returns. In one story, with two changes of a label and a target that stayed down, it was only after the target's next scrape.
+**A fifth.** All the time of such a sum was a complete 0 until the first take-in, which is a few seconds after the link returns. Before that correction, the catalog cannot tell a stream's substitute from a void's replacement.
+The stream is now due from its first unsent reading (`noteTakeOvers`), so its new term says that readings wait from then on, wherever no target answers. They are admitted like any others, and need no substitute.
 
-**Test.** `TestWhateverIsTakenInAMetricHasOneSourceAtATime`, and the five after it.
+**Test.** `TestWhateverIsTakenInAMetricHasOneSourceAtATime`, and the five after it. For the fifth, `TestASumThatTakesOverIsNoZeroBeforeATakeIn`.

@@ -43,11 +43,14 @@ func (r *cutOffRelay) start(how string) {
 	r.handler = New(cfg)
 }
 
-// playCutOff plays 45 steps. The relay is started in some of them, and lacks the scrapes from step 16 until another.
-func playCutOff(t *testing.T, starts map[int64]string, resumes int64) *cutOffRelay {
-	r := &cutOffRelay{t: t, archive: feedtest.StartSecured(t), dir: t.TempDir()}
+func newCutOffRelay(t *testing.T) *cutOffRelay {
+	return &cutOffRelay{t: t, archive: feedtest.StartSecured(t), dir: t.TempDir()}
+}
+
+// play plays 45 steps. The relay is started in some of them, and lacks the scrapes from step 16 until another.
+func (r *cutOffRelay) play(starts map[int64]string, resumes int64) {
 	r.start(starts[0])
-	sender := selector{&site{t: t}, "n1"}
+	sender := selector{&site{t: r.t}, "n1"}
 	r.began = time.Now().UnixMilli()/silentStep*silentStep + silentStep
 	for i := range int64(45) {
 		at := r.began + i*silentStep + 100
@@ -58,16 +61,17 @@ func playCutOff(t *testing.T, starts map[int64]string, resumes int64) *cutOffRel
 		}
 		if i < 16 || i >= resumes {
 			for _, ts := range sender.scrape(at, `rack="1"`, "jobs 7", "load 1") {
-				expectReply(t, r.handler, post(ts), http.StatusNoContent, "")
+				expectReply(r.t, r.handler, post(ts), http.StatusNoContent, "")
 			}
 		}
 		r.handler.tick()
 	}
-	return r
 }
 
-// jobs spells the totals of some steps, with a question mark for each that is incomplete.
-func (r *cutOffRelay) jobs(from, to int64) string {
+// expectJobs checks the totals from step 16 on. A question mark stands for one that is not exact.
+func (r *cutOffRelay) expectJobs(want string) {
+	r.t.Helper()
+	from, to := int64(16), 16+int64(len(want))
 	q := client.Query{Metric: "jobs", From: r.began + from*silentStep, To: r.began + to*silentStep, Step: silentStep}
 	answer, err := r.archive.Admin.Query(r.t.Context(), q)
 	if err != nil || len(answer.Series) == 0 {
@@ -81,7 +85,9 @@ func (r *cutOffRelay) jobs(from, to int64) string {
 			fmt.Fprint(&text, upper)
 		}
 	}
-	return text.String()
+	if text.String() != want {
+		r.t.Errorf("the totals are %s, want %s", &text, want)
+	}
 }
 
 func TestASilenceUnderNewFlagsWithoutALinkIsAHole(t *testing.T) {
@@ -96,9 +102,25 @@ func TestASilenceUnderNewFlagsWithoutALinkIsAHole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			waittest.InVirtualTime(t, func(t *testing.T) {
-				if got := playCutOff(t, starts, 22).jobs(16, 26); got != "??????7777" {
-					t.Errorf("the totals from the new flags on are %s", got)
-				}
+				r := newCutOffRelay(t)
+				r.play(starts, 22)
+				r.expectJobs("??????7777")
+			})
+		})
+	}
+}
+
+func TestASumThatTakesOverIsNoZeroBeforeATakeIn(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]string{"admitted": "77777777777777", "waiting": "??????????????"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			waittest.InVirtualTime(t, func(t *testing.T) {
+				r := newCutOffRelay(t)
+				r.archive.Link.DropsTakeIns.Store(true)
+				r.archive.Link.RefusesBackdating.Store(name == "waiting")
+				r.play(map[int64]string{0: "sum", 3: "series", 8: "none", 16: "sum"}, 16)
+				r.expectJobs(want)
 			})
 		})
 	}

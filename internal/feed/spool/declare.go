@@ -124,6 +124,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if _, err := d.beginTerms(ctx, d.needsTerm); err != nil {
 		return err
 	}
+	d.noteTakeOvers()
 	if wanted := d.lacking(); len(wanted) > 0 {
 		if err := d.submitAndList(ctx, wanted); err != nil {
 			return err

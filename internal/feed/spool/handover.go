@@ -81,6 +81,24 @@ func (d *declarer) takesOver(source *Source) bool {
 	return d.isHandedOver(source) && (d.runsNow(source) || source.local == d.cfg.Unnamed && source.isUnconfirmed())
 }
 
+// noteTakeOvers has a stream that is about to take over be due from its first unsent reading. Where no target answers, nothing
+// else would stand for those readings until a substitute is taken in.
+func (d *declarer) noteTakeOvers() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i := range d.copies {
+		source := &d.copies[i]
+		ceded := source.cededAt(d.now - 1)
+		if source.waiting == 0 || ceded.Empty() || ceded.To == model.Forever {
+			continue
+		}
+		first := d.firstUnsent(source.Machine, source.Metric)
+		if ceded.Contains(first) {
+			source.see(sighting{Span: source.slotAt(first), grade: due})
+		}
+	}
+}
+
 // isDropped tells whether the spool has fed a plain stream, which its caller no longer has.
 func (d *declarer) isDropped(source *Source) bool {
 	_, wanted := d.limits[source.Metric]
