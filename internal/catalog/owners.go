@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -28,6 +29,9 @@ func (s *Catalog) ownerOf(m *Machine) string {
 	}
 	return ""
 }
+
+// IsVacated tells whether all of a span is retracted, as when its readings have gone to another name of the machine.
+func (s *Stream) IsVacated(span model.Span) bool { return covers(s.retracted(), span) }
 
 // MissedHistory returns the terms with [wire.HistoryOf] that a question lacks only because it lists their machine's name, and not theirs.
 func (s *Catalog) MissedHistory(metric string, matchers Matchers, span wire.Span) (missed []*Machine) {

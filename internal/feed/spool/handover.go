@@ -93,6 +93,10 @@ func (d *declarer) noteTakeOvers() {
 			continue
 		}
 		first := d.firstUnsent(source.Machine, source.Metric)
+		unwanted := d.state.Unwanted[source.Metric]
+		if first < ceded.From && len(unwanted) > 0 { // those still wait from before the stream was dropped
+			first = unwanted[len(unwanted)-1].To
+		}
 		if ceded.Contains(first) {
 			source.see(sighting{Span: source.slotAt(first), grade: due})
 		}

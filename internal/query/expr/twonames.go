@@ -214,5 +214,5 @@ func (o *operand) missedUnder(name, owner string, source *catalog.Source, instan
 		}
 	}
 	missed = model.Subtract([]model.Span{read}, model.Union(twins, math.MaxInt))
-	return missed, len(missed) == 0 && len(model.Subtract([]model.Span{read}, source.Amendments().Retracted)) == 0
+	return missed, len(missed) == 0 && source.IsVacated(read)
 }
