@@ -258,8 +258,15 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 		a.noteSound(a.of.address, a.time)
 	}
 	if a.settled && !failed && a.WholeAfter == 0 && !v.implied && !a.isCountedWhole(v, samples) {
-		isBare := len(samples) == 0 && !slices.ContainsFunc(v.closed, func(t int64) bool { return t < a.time })
-		a.dueFor = a.noteShort(shortScrape{a.awaited(), a.upOf(a.of, v), a.opened, isBare, a.of.wholeTo > a.time}, a.dueFor)
+		short := shortScrape{
+			awaited: a.awaited(), up: a.upOf(a.of, v), opened: a.opened, newest: a.of.newest, isBare: len(samples) == 0, isOvertaken: a.of.wholeTo > a.time,
+		}
+		for _, t := range v.closed {
+			if t < a.time {
+				short.follows = max(short.follows, t)
+			}
+		}
+		a.dueFor = a.noteShort(short, a.dueFor)
 	}
 	if v.target == nil { // until all has come, a series may still show that it is selected
 		done = a.expired || failed || a.isCountedWhole(v, samples) || a.WholeAfter != 0 && a.settled || !v.gathers

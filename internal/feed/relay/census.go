@@ -197,7 +197,10 @@ func (r *request) reviewCensus(k instanceKey, c *census) int64 {
 		return c.stored
 	}
 	isBare := c.wholeTo == 0 && len(c.scrapes) > 1 && !slices.ContainsFunc(c.scrapes, func(one counted) bool { return one.got > 0 })
-	s := shortScrape{awaited{k, first.time, first.interval, first.arrived}, r.upOfCensus(k, c), first.arrived, isBare, c.wholeTo > first.time}
+	s := shortScrape{
+		awaited: awaited{k, first.time, first.interval, first.arrived}, up: r.upOfCensus(k, c), opened: first.arrived,
+		newest: c.scrapes[len(c.scrapes)-1].time, isBare: isBare, isOvertaken: c.wholeTo > first.time,
+	}
 	c.scrapes = slices.Clone(c.scrapes)
 	if c.scrapes[at].done = r.noteShort(s, first.done); s.isOvertaken {
 		c.scrapes = slices.DeleteFunc(c.scrapes, func(one counted) bool { return one.time < c.wholeTo })

@@ -18,7 +18,9 @@ type shortScrape struct {
 	up arrival
 	// opened is when it began to come, by the relay's clock.
 	opened int64
-	// isBare says that it is its exporter's first, and has only reports. isOvertaken says that a later one is whole.
+	// follows is the time of its exporter's last earlier scrape that is done with, or zero. newest is that of the latest to have come.
+	follows, newest int64
+	// isBare says that it has only reports. isOvertaken says that a later one is whole.
 	isBare, isOvertaken bool
 }
 
@@ -49,13 +51,23 @@ func (r *request) precedesSum(k key, arrived int64) bool {
 	return k.rule.Sum && arrived < r.summedSince(k.rule) && (b == nil || b.opened >= r.summedSince(k.rule))
 }
 
+// isFirstFor tells whether no earlier scrape is known to have shown what the exporter has for a rule. A plain rule may be as new as the process.
+func (r *request) isFirstFor(s shortScrape, rule *Rule) bool {
+	since := r.watch.began
+	if rule.Sum {
+		since = r.summedSince(rule)
+	}
+	return s.follows == 0 || s.follows < since
+}
+
 // noteShort sees to it that a machine's streams begin no later than a scrape which may lack all their samples. If the machine
-// has none yet, a bare scrape makes those due that others of its job have. Any other may have met a filter that spares
+// has none yet, a bare first scrape makes those due that others of its job have. Any other may have met a filter that spares
 // those others. It adds to the rules that are done with.
 func (r *request) noteShort(s shortScrape, done []*Rule) []*Rule {
 	hold := cadence.Hold(s.interval)
 	// Series that have come with other times than their scrapes were not lost.
-	isUnfiltered := r.isUnfiltered(s.instanceKey) && (!s.isBare || len(cmp.Or(r.instances[s.instanceKey], &instance{}).members) == 0)
+	mayHaveOwnTimes := s.isBare && len(cmp.Or(r.instances[s.instanceKey], &instance{}).members) > 0
+	hasNoFilter := r.isUnfiltered(s.instanceKey)
 	for i := range r.Rules {
 		rule := &r.Rules[i]
 		k := key{r.machineOfUp(&s.up), rule}
@@ -63,14 +75,16 @@ func (r *request) noteShort(s shortScrape, done []*Rule) []*Rule {
 			continue
 		}
 		others := r.unfiltered[jobRule{s.address, s.job, rule}]
-		isLoss, exists := others.last >= s.time || isUnfiltered, r.tx.Interval(k.machine, rule.As) != 0
+		exists := r.tx.Interval(k.machine, rule.As) != 0
+		isUnfiltered := hasNoFilter && (!mayHaveOwnTimes || exists && s.follows != 0)
+		isLoss := others.last >= s.time || isUnfiltered
 		// If a filter has just been taken away, this exporter's next scrape must have had its turn.
 		lastFiltered := s.time + model.Floor(max(others.first+r.settling()-s.time, 0), s.interval)
-		isOverdue := (isUnfiltered || others.last > lastFiltered+hold) && r.clock.hasLeft(s.awaited, r.now, r.settling()) ||
+		isOverdue := (isUnfiltered || max(others.last, s.newest) > lastFiltered+hold) && r.clock.hasLeft(s.awaited, r.now, r.settling()) ||
 			others.first <= s.time+hold && r.now >= r.clock.after(s.address, s.time, s.arrived, longestPause.Milliseconds()+hold)
 		switch {
 		case !exists && s.isOvertaken: // the machine has no such series
-		case exists && (isLoss || rule.Sum), isLoss && s.isBare && isOverdue:
+		case exists && (isLoss || rule.Sum), isLoss && s.isBare && r.isFirstFor(s, rule) && isOverdue:
 			d := r.deliveryFor(k)
 			if d.downSince = earlier(d.downSince, s.time); !exists {
 				r.warn("onset", "only the up and the count of a machine's scrapes have come. They may lack a metric that others of its job have, so that is a tail. "+
