@@ -48,3 +48,9 @@ The search need not be the subset-sum problem either, since real groups are seld
 
 A third of 60 machines passed too, and a third of 30 stopped. For an arbitrary group, the choice is not between passing and stopping at every large machine. A total that is too large for the pursuit
 has the size of many machines, and a stop that asks once about such a name would leave ordinary file servers alone.
+
+**After that reading.** The stop is built. Where no fit can decide, a name that is new to the archive and unlike the others stops the import once, if its figures vary and are over three times those of nine in ten machines.
+All ten files of that reading now stop (`TestALargeNewMachineOfAShortFileIsAskedAboutOnce`), and the next day's file of a true file server does not.
+
+What is left is a total that is no larger than three large machines, in a file whose rows the fit and the pursuit cannot decide, or in which over a tenth of the rows are such totals. A true machine of that size is ordinary.
+Where its figures have more bits than there are machines, that remains a limit of the search.

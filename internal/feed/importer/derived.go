@@ -57,7 +57,12 @@ func (in *input) confirmMachines(o *Options, rows *sorter) error {
 	if err != nil {
 		return err
 	}
-	f.needsPursuit = (f.fit == nil || f.fit.lacksTimes) && len(suspects)*len(f.shapes) <= groupReach*groupReach
+	if f.fit == nil || f.fit.lacksTimes {
+		f.needsPursuit = len(suspects)*len(f.shapes) <= groupReach*groupReach
+		for _, i := range f.outsized(suspects) {
+			in.outsized = append(in.outsized, rows.series[i].machine)
+		}
+	}
 	for i, one := range rows.series {
 		given := in.names.given[one.machine]
 		if _, isStated := o.Naming.Name(given); !isStated && f.isDerived(i, alike, usual) {

@@ -174,7 +174,7 @@ func (j *job) prepare(ctx context.Context) error {
 		return err
 	}
 	var err error
-	for _, stage := range []func(context.Context) error{j.survey, j.listVoids, j.nameReplacement, j.lookUp, j.check} {
+	for _, stage := range []func(context.Context) error{j.survey, j.listVoids, j.nameReplacement, j.lookUp, j.confirmSizes, j.check} {
 		if err = stage(ctx); err != nil {
 			break
 		}

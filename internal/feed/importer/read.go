@@ -28,6 +28,8 @@ type input struct {
 	file   int
 	// choices are the ways in which tables were read.
 	choices []string
+	// outsized are the machines that are large enough to be totals, where the figures cannot show whether they are.
+	outsized []string
 	// open are the questions so far.
 	open Questions
 }
