@@ -16,27 +16,24 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-type asStored struct{}
-
 // AsStored returns a context whose questions pay no heed to voids. It is not for expressions.
-func AsStored(ctx context.Context) context.Context { return context.WithValue(ctx, asStored{}, true) }
+func AsStored(ctx context.Context) context.Context {
+	return withOptions(ctx, func(o *options) { o.asStored = true })
+}
 
 // touching returns the corrections that touch a selection, for each machine that the asker may see. Late descriptions
 // come last, in one entry.
 func (e *Service) touching(
 	ctx context.Context, asker string, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot,
 ) (found []wire.Correction, _ error) {
-	if snapshot.Features < placement.ToldFeatures || ctx.Value(asStored{}) != nil {
+	if snapshot.Features < placement.ToldFeatures || optionsOf(ctx).asStored {
 		return nil, nil
 	}
 	visible, err := limitToSites(ctx, matchers)
 	if err != nil {
 		return nil, err
 	}
-	names, several := ctx.Value(metricsKey{}).(catalog.Matchers)
-	if !several {
-		names = Named(s.Metric)
-	}
+	names := namesOf(ctx, s.Metric)
 	find := func() error {
 		span := model.Span{From: s.From, To: s.To}
 		found = snapshot.Touching(names, visible, span)

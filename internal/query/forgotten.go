@@ -28,27 +28,23 @@ const (
 	listDoubt
 )
 
-type toleranceKey struct{}
-
 func tolerating(ctx context.Context, t tolerance) context.Context {
-	return context.WithValue(ctx, toleranceKey{}, t)
+	return withOptions(ctx, func(o *options) { o.tolerance = t })
 }
 
-type byLabels struct{}
-
 // ByLabels marks the questions of an expression that groups or joins their rows by labels other than site and machine.
-func ByLabels(ctx context.Context) context.Context { return context.WithValue(ctx, byLabels{}, true) }
+func ByLabels(ctx context.Context) context.Context {
+	return withOptions(ctx, func(o *options) { o.byLabels = true })
+}
 
 // context marks the context of a request that takes a partial answer.
 func (r *Request) context(ctx context.Context) context.Context {
-	ctx = takingTargets(groupingBy(ctx, r.By))
-	if r.PerMachine {
-		ctx = context.WithValue(ctx, perMachineKey{}, true)
-	}
-	if r.Partial {
-		return tolerating(ctx, markDoubt)
-	}
-	return ctx
+	return withOptions(ctx, func(o *options) {
+		o.takesTargets, o.grouping, o.perMachine = true, r.By, o.perMachine || r.PerMachine
+		if r.Partial {
+			o.tolerance = markDoubt
+		}
+	})
 }
 
 // checkKnown notes in a plan where machines may be undeclared, and refuses it unless the asker tolerates that.
@@ -65,7 +61,7 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 	for _, w := range slices.CompactFunc(slices.Clone(waits), func(a, b wire.Wait) bool { return a.Site == b.Site }) {
 		p.undeclared = append(p.undeclared, wire.Group{Labels: map[string]string{catalog.SiteLabel: w.Site}})
 	}
-	by, _ := ctx.Value(groupingKey{}).([]string)
+	by := optionsOf(ctx).grouping
 	unlabelled := p.snapshot.Unlabelled(s.Metric, visible, by, wire.Span{From: s.From, To: s.To})
 	for _, m := range unlabelled {
 		p.doubtSite(m.Site)
@@ -75,15 +71,15 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 		p.doubtSite(refused[i].Site)
 	}
 	var unheard []*catalog.Machine
-	if catalog.GoesByLabels(matchers, nil) || catalog.GoesByLabels(nil, by) && !slices.Contains(by, catalog.MachineLabel) || ctx.Value(byLabels{}) != nil {
+	if catalog.GoesByLabels(matchers, nil) || catalog.GoesByLabels(nil, by) && !slices.Contains(by, catalog.MachineLabel) || optionsOf(ctx).byLabels {
 		unheard = p.snapshot.UnheardAmong(s.Metric, visible, wire.Span{From: s.From, To: s.To})
 	}
 	for _, m := range unheard {
 		p.doubtSite(m.Site)
 	}
-	t, _ := ctx.Value(toleranceKey{}).(tolerance)
+	t := optionsOf(ctx).tolerance
 	var missed []*catalog.Machine
-	if t != copyDoubt && ctx.Value(asStored{}) == nil {
+	if t != copyDoubt && !optionsOf(ctx).asStored {
 		missed = p.snapshot.MissedHistory(s.Metric, visible, wire.Span{From: s.From, To: s.To})
 	}
 	for _, m := range missed {

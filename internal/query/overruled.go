@@ -183,7 +183,7 @@ func (e *Service) hasOwn(ctx context.Context, c SeriesChoice, label, kind string
 		Metrics: c.Names, Matchers: c.Matchers, Function: kind, By: points.Only(label), MaxRows: 1,
 	}
 	// No figure rests on this question, so its corrections are not the answer's.
-	err = e.Points(context.WithValue(ctx, basisKey{}, nil), c.Asker, q, func(rows []points.Row) error {
+	err = e.Points(withOptions(ctx, func(o *options) { o.basis = nil }), c.Asker, q, func(rows []points.Row) error {
 		has = len(rows) > 0
 		return nil
 	})

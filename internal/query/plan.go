@@ -262,7 +262,7 @@ func (e *Service) plan(
 	if err := checkSitesNamed(ctx, matchers); err != nil {
 		return nil, err
 	}
-	if ctx.Value(backup{}) == nil { // a backup calls nothing complete, and may be wanted most when the disks are full
+	if !optionsOf(ctx).backup { // a backup calls nothing complete, and may be wanted most when the disks are full
 		if err := e.Inventory.Recorded(ctx, s.To); err != nil {
 			return nil, err
 		}
@@ -285,7 +285,7 @@ func (e *Service) plan(
 		if err != nil {
 			return nil, err
 		}
-		if expired != nil && ctx.Value(toleranceKey{}) != listDoubt { // a list takes each source from its own horizon
+		if expired != nil && optionsOf(ctx).tolerance != listDoubt { // a list takes each source from its own horizon
 			if err := scan.CheckKept(s.From, p.horizon(ctx)); err != nil {
 				return nil, err
 			}
@@ -333,14 +333,15 @@ func (e *Service) decided(ctx context.Context, metric string, matchers catalog.M
 		matchers = nil // wait for any half-made declaration, rather than test its machines here
 	}
 	snapshot, err := e.Inventory.Decided(ctx, metric, matchers, to)
-	if err != nil || ctx.Value(asStored{}) != nil {
+	if err != nil || optionsOf(ctx).asStored {
 		return snapshot, err
 	}
 	return snapshot.Counted(), nil
 }
 
 func noMatch(ctx context.Context, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot) error {
-	if names, several := ctx.Value(metricsKey{}).(catalog.Matchers); several {
+	names := optionsOf(ctx).metrics
+	if optionsOf(ctx).several {
 		return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 			"no source matches %.300s: check the names and labels against /v1/machines", slices.Concat(names, matchers))
 	}

@@ -53,7 +53,7 @@ func (e *Service) writeReadings(
 	if err != nil {
 		return err
 	}
-	if ctx.Value(noNotes{}) != nil {
+	if optionsOf(ctx).noNotes {
 		totals.Corrections = nil
 	}
 	return out.End(totals)
@@ -111,40 +111,34 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 	return totals, nil
 }
 
-type (
-	backup        struct{}
-	oldBackup     struct{}
-	untoldBackup  struct{}
-	backupByTerms struct{}
-	noNotes       struct{}
-)
-
 // WithoutNotes marks a request for readings as that of a client whose binary encoding has no corrections.
 func WithoutNotes(ctx context.Context) context.Context {
-	return context.WithValue(ctx, noNotes{}, true)
+	return withOptions(ctx, func(o *options) { o.noNotes = true })
 }
 
 // ForBackup marks a request for readings as that of a backup, which also gets the anchors that no hole or run tells.
-func ForBackup(ctx context.Context) context.Context { return context.WithValue(ctx, backup{}, true) }
+func ForBackup(ctx context.Context) context.Context {
+	return withOptions(ctx, func(o *options) { o.backup = true })
+}
 
 // ForOldBackup marks a request for readings as that of a backup which knows only the listings of the first set of features.
 func ForOldBackup(ctx context.Context) context.Context {
-	return context.WithValue(ctx, oldBackup{}, true)
+	return withOptions(ctx, func(o *options) { o.oldBackup = true })
 }
 
 // ForUntoldBackup marks a request for readings as that of a backup without [wire.ToldListings].
 func ForUntoldBackup(ctx context.Context) context.Context {
-	return context.WithValue(ctx, untoldBackup{}, true)
+	return withOptions(ctx, func(o *options) { o.untoldBackup = true })
 }
 
 // ForBackupByTerms marks a request for readings as that of a backup without [wire.SinceListings].
 func ForBackupByTerms(ctx context.Context) context.Context {
-	return context.WithValue(ctx, backupByTerms{}, true)
+	return withOptions(ctx, func(o *options) { o.backupByTerms = true })
 }
 
 // checkBackupByTerms refuses such a backup the sources that begin before their terms.
 func checkBackupByTerms(ctx context.Context, p *plan) error {
-	for i := 0; i < len(p.selected) && ctx.Value(backupByTerms{}) != nil; i++ {
+	for i := 0; i < len(p.selected) && optionsOf(ctx).backupByTerms; i++ {
 		for _, source := range p.selected[i].Sources {
 			if source.Resumed != 0 && source.Resumed < source.Machine.Seam(source.Period) {
 				return wire.Invalidf("machine %q has readings from before their term, which this client's backup would leave out: "+
@@ -157,7 +151,7 @@ func checkBackupByTerms(ctx context.Context, p *plan) error {
 
 // checkUntoldBackup refuses such a backup the sources of which it would leave something out.
 func checkUntoldBackup(ctx context.Context, p *plan) error {
-	if ctx.Value(untoldBackup{}) == nil {
+	if !optionsOf(ctx).untoldBackup {
 		return nil
 	}
 	for _, selected := range p.selected {
@@ -173,7 +167,7 @@ func checkUntoldBackup(ctx context.Context, p *plan) error {
 
 // checkOldBackup refuses such a backup the sources of which it would drop a part, and so restore false pauses as complete.
 func checkOldBackup(ctx context.Context, p *plan) error {
-	if ctx.Value(oldBackup{}) == nil {
+	if !optionsOf(ctx).oldBackup {
 		return nil
 	}
 	for _, selected := range p.selected {
@@ -368,7 +362,7 @@ func (r *readingsStream) fetch(
 			return specialRequest{body, wantsSeries, newSeriesRequest(r.selection, sources)}
 		case r.selection.Scrapes:
 			return specialRequest{body, wantsScrapes, nil}
-		case ctx.Value(backup{}) != nil:
+		case optionsOf(ctx).backup:
 			return specialRequest{body, wantsAnchors, nil}
 		}
 		return body

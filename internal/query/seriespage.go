@@ -25,7 +25,7 @@ const usualMatched = 16
 func (p *plan) settleTargets(ctx context.Context, metric string, plain bool) (dropped bool, _ error) {
 	switch {
 	case len(p.targets) == 0:
-	case ctx.Value(backup{}) != nil && len(p.selected) > 0:
+	case optionsOf(ctx).backup && len(p.selected) > 0:
 		p.sources, p.targets = p.sources-p.targetCount(), nil
 		return true, nil
 	case plain:

@@ -13,17 +13,15 @@ import (
 // that limit to its matchers, so no way of asking needs a check of its own. Replicas need not know of it: they
 // scan only the slices that the plan names, and a slice has one site. See journal/site-tokens.md.
 
-type sitesKey struct{}
-
 // WithinSites returns a context whose selections see only the machines of some sites.
 func WithinSites(ctx context.Context, sites []string) context.Context {
-	return context.WithValue(ctx, sitesKey{}, sites)
+	return withOptions(ctx, func(o *options) { o.sites, o.limited = sites, true })
 }
 
 // SitesOf returns the sites that a context is limited to, if it is.
 func SitesOf(ctx context.Context) (sites []string, limited bool) {
-	sites, limited = ctx.Value(sitesKey{}).([]string)
-	return sites, limited
+	o := optionsOf(ctx)
+	return o.sites, o.limited
 }
 
 func limitToSites(ctx context.Context, matchers catalog.Matchers) (catalog.Matchers, error) {

@@ -17,11 +17,9 @@ import (
 
 const methodTargets = "query.targets"
 
-type takesTargetsKey struct{}
-
 // takingTargets returns a context whose plans have the targets that match. Others have only streams.
 func takingTargets(ctx context.Context) context.Context {
-	return context.WithValue(ctx, takesTargetsKey{}, true)
+	return withOptions(ctx, func(o *options) { o.takesTargets = true })
 }
 
 // matchCost is the rough processor time for testing a machine's targets with costly matchers.
@@ -29,7 +27,7 @@ const matchCost = 2 * time.Microsecond
 
 // addTargets adds those that match to a plan.
 func (e *Service) addTargets(ctx context.Context, asker string, p *plan, metric string, matchers catalog.Matchers) (err error) {
-	if !p.snapshot.MayHaveTargets() || ctx.Value(takesTargetsKey{}) == nil || wire.IsTarget(metric) {
+	if !p.snapshot.MayHaveTargets() || !optionsOf(ctx).takesTargets || wire.IsTarget(metric) {
 		return nil
 	}
 	p.targets, err = e.Targets(ctx, asker, p.snapshot, namesOf(ctx, metric), matchers)
