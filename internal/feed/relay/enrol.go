@@ -172,3 +172,20 @@ func (j *judge) objectionOfLostSpool(s *addition) *obstacle {
 	}
 	return nil
 }
+
+// objectionOfShortBeginner is that of a target which is scraped in step with a sum, and begins here just after it with a scrape that
+// is not whole. A lost spool may have taken the target's up, and nothing shows that it has no part.
+func (j *judge) objectionOfShortBeginner(s *addition) *obstacle {
+	for _, w := range j.targets {
+		if w.sender != s.sender || !j.needsCount(s) || !j.mayHaveLostParts(w, s.time) {
+			continue
+		}
+		first, pace := w.history[0].first, j.pace.Pace(j.interval)
+		isInStep := first > s.time+j.together() && (first-s.time+j.together())%pace <= 2*j.together()
+		isShort := func(g *gathering) bool { return j.isShort(g, w) }
+		if isInStep && slices.ContainsFunc(j.gatheringsOf(w, &addition{time: first}), isShort) {
+			return &obstacle{kind: spoolLost, series: w}
+		}
+	}
+	return nil
+}

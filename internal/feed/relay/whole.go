@@ -122,7 +122,7 @@ func (j *judge) obstacleTo(s *addition) *obstacle {
 		found = j.untilNextScrape(s)
 	}
 	return cmp.Or(found, j.untilHealthIsJudged(s), j.objectionOfSuccessors(s), j.objectionOfLostSpool(s), j.objectionOfCut(s),
-		j.objectionOfUpgrade(s), j.objectionOfReselection(s), j.objectionOfNoCount(s), j.untilAllHaveBegun(s))
+		j.objectionOfUpgrade(s), j.objectionOfReselection(s), j.objectionOfNoCount(s), j.untilAllHaveBegun(s), j.objectionOfShortBeginner(s))
 }
 
 // beginning returns the time of the first that the book has of a sender.
