@@ -7,7 +7,9 @@
 **What we tried.** To trust no connection would give every Prometheus with two probes of an instance a hole until it gets a flag. We do that for the programs that mostly forward, and behind a proxy that says so.
 
 **Without `up`,** a forwarder that does name itself hides a pair too. One vmagent that drops `up`, or one Telegraf, sends `jobs{gpu="a"}` and `jobs{gpu="b"}` in one request. So does one that forwards two senders whose external label is `gpu`.
-To doubt both would hold back every such sender that has one kind of device. A `--sender` that shows the external label ends this case, which `TestOpenAForwardedPairWithoutAnUpCountsTwice` shows. This paragraph has had no second reader yet.
+To doubt both would hold back every such sender that has one kind of device. A `--sender` that shows the external label ends this case, which `TestOpenAForwardedPairWithoutAnUpCountsTwice` shows.
+A second reader agrees, from the code and that test, with no real forwarder. Equal values prove nothing, since idle devices give them too. Nor does a label that every series has with the same two values, since an exporter of devices gives that.
+And two senders that align their scrapes give the same times.
 
 **What ends it.** `--sender`, since the third server lists neither target, or `--replica-label monitor`.
 
