@@ -77,7 +77,7 @@ func CandidatesOf(names Matchers) func(Profile) Candidates {
 			slices.Sort(c.Named)
 		}
 		c.Named = slices.DeleteFunc(slices.Compact(c.Named), func(metric string) bool {
-			_, allowed := profile.Compiled().Limits(metric)
+			_, allowed := profile.Limits(metric)
 			return !allowed || metric == AnyMetric || !names.Pass(metric)
 		})
 		known[profile] = c

@@ -3,8 +3,11 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/model/sizedcache"
@@ -52,6 +55,36 @@ func (p Profile) Shared() Profile { return p.compile().text }
 
 // Compiled is for a profile that has been declared, and so is valid.
 func (p Profile) Compiled() *scrape.Profile { return p.compile().Profile }
+
+// knownLimits is what [Profile.Limits] has found for a metric.
+type knownLimits struct {
+	profile Profile
+	metric  string
+	limits  scrape.Limits
+	allowed bool
+}
+
+// recentLimits spares a question the matching of patterns for each target. It holds at most 3 MiB.
+var (
+	recentLimits [1 << 10]atomic.Pointer[knownLimits]
+	limitsSeed   = maphash.MakeSeed()
+)
+
+// Limits is [scrape.Profile.Limits] for a profile that has been declared.
+func (p Profile) Limits(metric string) (_ scrape.Limits, allowed bool) {
+	const longestKept = 2 << 10
+	if len(p) > longestKept || len(metric) > scrape.MaxNameBytes {
+		return p.Compiled().Limits(metric)
+	}
+	place := &recentLimits[maphash.Comparable(limitsSeed, [2]string{string(p), metric})%uint64(len(recentLimits))]
+	known := place.Load()
+	if known == nil || known.profile != p || known.metric != metric {
+		known = &knownLimits{profile: p, metric: strings.Clone(metric)}
+		known.limits, known.allowed = p.Compiled().Limits(metric)
+		place.Store(known)
+	}
+	return known.limits, known.allowed
+}
 
 // sitePatternBytes is what the different patterns of a site may count as, if a write token adds one. A question about
 // all sites goes through them.

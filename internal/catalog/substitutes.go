@@ -55,7 +55,7 @@ func (s substitute) against(name string, other *Stream) rivalry {
 		return rivalYields
 	case s.Target == nil, wire.IsReplacement(name):
 	case other.Target == nil:
-		if _, allowed := s.Target.Profile.Compiled().Limits(name); allowed {
+		if _, allowed := s.Target.Profile.Limits(name); allowed {
 			return rivalStays
 		}
 	case wire.SeriesOf(name) != wire.SeriesOf(s.For):

@@ -29,7 +29,7 @@ type Breach struct {
 
 // Limits returns those of a metric that still hold, and whether the target answers for the metric.
 func (t *Target) Limits(metric string) (scrape.Limits, bool) {
-	declared, allowed := t.Profile.Compiled().Limits(metric)
+	declared, allowed := t.Profile.Limits(metric)
 	return declared.Without(t.Breach(metric)), allowed && t.answersFor(metric)
 }
 

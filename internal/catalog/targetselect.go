@@ -202,7 +202,7 @@ func (f *targetFilter) answers(s Source) bool {
 	}
 	allows, known := f.allows[s.Target.Profile]
 	if !known {
-		_, allows = s.Target.Profile.Compiled().Limits(f.metric)
+		_, allows = s.Target.Profile.Limits(f.metric)
 		f.allows[s.Target.Profile] = allows
 	}
 	return allows && s.Target.answersFor(f.metric)

@@ -125,7 +125,7 @@ func (s *server) addTargets(r *http.Request, in selection, byMetric map[string]d
 	return s.Archive.Run(r.Context(), sched.Single(s.asker(r), cost, func() error {
 		for profile, more := range byProfile {
 			for i := 0; i < len(metrics) && r.Context().Err() == nil; i++ {
-				if _, allowed := profile.Compiled().Limits(metrics[i]); allowed {
+				if _, allowed := profile.Limits(metrics[i]); allowed {
 					d := byMetric[metrics[i]]
 					byMetric[metrics[i]] = declarers{d.streams, d.targets + more.targets, max(d.period, more.period)}
 				}

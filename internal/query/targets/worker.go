@@ -76,7 +76,7 @@ func (w *Worker) begin() {
 	for i, s := range w.task.Sources {
 		if s.Target.Profile != profile {
 			profile = s.Target.Profile
-			declared, _ = profile.Compiled().Limits(w.Metric)
+			declared, _ = profile.Limits(w.Metric)
 		}
 		w.limits[i] = declared.Without(s.Target.Breach(w.Metric))
 	}
