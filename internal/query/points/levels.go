@@ -34,7 +34,56 @@ func (w *Worker) clearStands() []stand {
 }
 
 func (w *Worker) findStands() {
-	l, stands, times := &w.levels, w.clearStands(), w.times
+	w.clearStands()
+	if len(w.chain) == 1 && w.isTarget() {
+		w.sweepStands(w.findPlainStands())
+	} else {
+		w.sweepStands(0, w.times)
+	}
+}
+
+// findPlainStands sets the stands of one target for as long as each instant has a scrape before it, and no hole since that.
+// It returns the first step that is left, and the times that the rest need.
+func (w *Worker) findPlainStands() (step int, _ []int64) {
+	l, s := &w.levels, &w.Levels[w.chain[0]]
+	if s.Hold == 0 || len(w.times) == 0 || w.times[0] < s.Life.From || w.times[len(w.times)-1] >= s.Life.To {
+		return 0, w.times
+	}
+	l.holes = s.Holes(l.holes[:0], w.spanOf(w.chain[0]))
+	holes, times, last := l.holes, w.times, 0
+	for instant := w.Bucket(0).From; step < len(l.stands); step, instant = step+1, instant+w.Step {
+		for last+1 < len(times) && times[last+1] <= instant {
+			last++
+		}
+		before := times[last]
+		for len(holes) > 0 && holes[0].To <= before {
+			holes = holes[1:]
+		}
+		if before > instant || instant >= s.Until || len(holes) > 0 && holes[0].From <= instant {
+			break
+		}
+		if instant-before <= s.Hold-s.Period || isHeldLong(times[last:], instant, &s.LevelSource) {
+			l.stands[step] = stand{time: before, held: true}
+		}
+	}
+	return step, times[last:]
+}
+
+// isHeldLong tells whether the first of some scrapes still gives the level at an instant before the second. In the slot of the
+// second, the slot before counts.
+func isHeldLong(times []int64, instant int64, s *model.LevelSource) bool {
+	if len(times) > 1 {
+		instant = min(instant, model.Floor(times[1], s.Period)-1)
+	}
+	return instant < model.Floor(times[0], s.Period)+s.Hold
+}
+
+// sweepStands sets the stands from some step on.
+func (w *Worker) sweepStands(first int, times []int64) {
+	l, stands := &w.levels, w.levels.stands
+	if first == len(stands) {
+		return
+	}
 	for k, source := range w.chain {
 		s := &w.Levels[source]
 		n, _ := slices.BinarySearch(times, min(s.Life.To, w.takenOver(k)))
@@ -42,7 +91,8 @@ func (w *Worker) findStands() {
 		l.stretches = s.Rules.Stretches(l.stretches[:0], &s.LevelSource, l.runsAt(times[:n]), l.holes, w.Reads.Whole(s.Period))
 		times = times[n:]
 		for j := range l.stretches {
-			for i, end := w.Overlapping(l.stretches[j].Span); i < end; i++ {
+			from, end := w.Overlapping(l.stretches[j].Span)
+			for i := max(from, first); i < end; i++ {
 				instant := w.Bucket(i).From
 				// A source before that still lives stands until this one's first scrape.
 				isTaken := stands[i].term == k-1 && instant < w.Sources[w.chain[k-1]].End && (stands[i].held || stands[i].doubtful)
