@@ -26,7 +26,7 @@ type Row struct {
 func appendKey(b []byte, all []catalog.Label, kept, open Names) []byte {
 	for _, l := range all {
 		if l.Value != "" && kept.Has(l.Name) {
-			b = appendText(appendText(b, l.Name), l.Value)
+			b = appendLabel(b, l)
 		}
 	}
 	if open.IsEmpty() {

@@ -23,6 +23,8 @@ type targetWork struct {
 	// fixed has the labels that all series of one source have.
 	fixed   []catalog.Label
 	fixedOf *catalog.Source
+	// fixedKept has the fixed labels that keys keep.
+	fixedKept []catalog.Label
 	// repeats tells that a series of the metric in hand has one of them too.
 	repeats bool
 	// failures has the failed time of each source of the target in hand, by its index.
@@ -36,14 +38,15 @@ type targetWork struct {
 // term is what one source has of a metric.
 type term struct {
 	view.Samples
+	judged
 	metric string
-	next   int   // lane
-	names  int32 // that the samples have met since their reset
+	next   int // lane
 }
 
 func (t *term) reset(metric string) {
 	t.Reset(metric)
-	t.metric, t.names = metric, 0
+	t.forget()
+	t.metric = metric
 }
 
 func (w *Worker) addTargets() error {
@@ -75,6 +78,7 @@ func (w *Worker) addTargets() error {
 func (w *Worker) fix(source int) {
 	if s := &w.Sources[source]; s != w.targets.fixedOf {
 		w.targets.fixed, w.targets.fixedOf = s.Fixed(), s
+		w.targets.fixedKept = slices.DeleteFunc(append(w.targets.fixedKept[:0], w.targets.fixed...), w.isDropped)
 	}
 }
 
@@ -140,6 +144,9 @@ func (w *Worker) addMetric(terms []int, metric string, unseen bool) error {
 	unseen = unseen && !w.Observed
 	w.targets.repeats = false
 	err := w.take(chain, metric)
+	if err == nil && len(chain) == 1 && len(w.targets.terms[0].Lanes) < 2 { // one series cannot be the same as another
+		w.targets.repeats = false
+	}
 	if err == nil && (len(chain) > 1 || w.targets.repeats) {
 		if guises := w.guisesOf(chain); len(guises) > 1 || w.targets.repeats {
 			return w.addRelabelled(relabelled{chain, guises, metric}, unseen)
@@ -198,28 +205,20 @@ func (w *Worker) open(k, source int, metric string, span model.Span) error {
 	}
 	const keptNames = 1 << 14
 	t := w.targets.terms[k]
-	if t.metric != metric || t.names > keptNames {
+	if t.metric != metric || len(t.verdicts) > keptNames {
 		t.TurnTo(metric)
-		t.metric, t.names = metric, 0
+		t.forget()
+		t.metric = metric
 	}
 	t.next, t.Memory = 0, w.memory
 	w.fix(source)
-	tests := slices.DeleteFunc(slices.Clone(w.Matchers), func(m *catalog.Matcher) bool { return valueOf(w.targets.fixed, m.Name) != "" })
+	t.turnTo(w.targets.fixed, w.Matchers)
 	var met time.Duration
 	err := w.Reader.Samples(&t.Samples, source, span, func(name int32) bool {
-		w.targets.repeats = w.targets.repeats || w.repeatsFixed(t.Series(name))
-		met, t.names = met+1, max(t.names, name+1)
-		return (len(tests) == 0 || w.ctx.Err() == nil) && w.passes(t.Series(name), tests)
+		met++
+		return w.wants(t, name)
 	})
 	return cmp.Or(err, w.ctx.Err(), w.spend(seriesCost+met*windowCost+time.Duration(len(t.Times))*sampleCost))
-}
-
-// passes tests the labels of a series that are not fixed.
-func (w *Worker) passes(s scrape.Series, tests catalog.Matchers) bool {
-	if len(tests) > 0 {
-		w.labels = catalog.SeriesLabels(w.labels, w.targets.fixed, s)
-	}
-	return tests.MatchLabels(w.labels)
 }
 
 func valueOf(all []catalog.Label, name string) string {
@@ -277,7 +276,8 @@ func (w *Worker) addLanes(s scrape.Series) error {
 		}
 	}
 	w.targets.lanes = lanes
-	w.setKey(s)
+	t := w.targets.terms[lanes[0].term]
+	w.setKeyOf(t, t.Lanes[lanes[0].index].Name)
 	return w.addJoined(lanes)
 }
 
