@@ -173,7 +173,7 @@ func (j *judge) objectionOfLostSpool(s *addition) *obstacle {
 	return nil
 }
 
-// objectionOfShortBeginner is that of a target which is scraped in step with a sum, and begins here just after it with a scrape that
+// objectionOfShortBeginner is the objection of a target which is scraped in step with a sum, and begins here just after it with a scrape that
 // is not whole. A lost spool may have taken the target's up, and nothing shows that it has no part.
 func (j *judge) objectionOfShortBeginner(s *addition) *obstacle {
 	for _, w := range j.targets {
