@@ -54,3 +54,6 @@ All ten files of that reading now stop (`TestALargeNewMachineOfAShortFileIsAsked
 
 What is left is a total that is no larger than three large machines, in a file whose rows the fit and the pursuit cannot decide, or in which over a tenth of the rows are such totals. A true machine of that size is ordinary.
 Where its figures have more bits than there are machines, that remains a limit of the search.
+
+**The second reader** has read the stop, and agrees that a row of an ordinary machine's size cannot be asked about. That includes the mean of a large scattered group.
+Two cases can still be noticed. The measure of size counts the oddly named rows too, so many totals hide each other, as with one for each interleaved rack of eight. And a large total that is named like the machines is not measured at all.
