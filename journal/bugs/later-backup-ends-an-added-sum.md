@@ -6,8 +6,8 @@
 
 **Cause, as the listing and the code suggest.** An older backup was restored, in which the machine has one open term. The relay declared its new sum in that term. A later backup then brought a second term, from before the sum's start and without it.
 `link` in the catalog's `merge.go` ends each stream that the next term lacks, so no later term had the sum, and the relay did not declare it again.
-It takes a race: two of five schedules show it. Five schedules at f9b348f2 did not, which is too few to say that it is new.
+It takes a race: two of five schedules show it. So did one of thirteen at 2993455e, so it is not new.
 
 **A fix to try.** Where a restore cuts a term short, carry on the open streams that the backup never had.
 
-**Test.** [The list](../../internal/lab/chaos/testdata/open/later-backup-ends-an-added-sum.list) is expected to fail. It is the seed's, up to its first healing.
+**Test.** [The list](../../internal/lab/chaos/testdata/open/later-backup-ends-an-added-sum.list) is expected to fail.
