@@ -24,7 +24,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
-	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -35,12 +34,6 @@ import (
 type Archive interface {
 	Answer(ctx context.Context, r query.Request) (*wire.Answer, error)
 	Cells(ctx context.Context, r query.Request, use func(*render.Answer) error) error
-	Readings(
-		ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error,
-	) (*wire.Readings, error)
-	Gists(
-		ctx context.Context, asker string, s wire.Selection, w gist.Windows, use func([]query.SourceGists) error,
-	) error
 	Points(ctx context.Context, asker string, q *points.Question, use func([]points.Row) error) error
 	OverruledMatchers(ctx context.Context, c query.SeriesChoice) ([]int, error)
 	CheckUnambiguous(ctx context.Context, c query.SeriesChoice, label string, grouped bool) error

@@ -9,7 +9,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
-	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -42,13 +41,6 @@ func (a emptyArchive) Readings(
 		a.t.Fatalf("the matchers %s reach the archive as %s", s.Match, again)
 	}
 	return nil, wire.Errorf(404, wire.CodeNoMatch, "no source matches")
-}
-
-func (a emptyArchive) Gists(
-	ctx context.Context, asker string, s wire.Selection, _ gist.Windows, _ func([]query.SourceGists) error,
-) error {
-	_, err := a.Readings(ctx, asker, s, nil)
-	return err
 }
 
 func (a emptyArchive) Points(ctx context.Context, asker string, q *points.Question, _ func([]points.Row) error) error {

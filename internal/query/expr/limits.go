@@ -24,8 +24,8 @@ const (
 	samplesInPoint = 4
 	// labelPoints is how many points take an operator as long as the labels of a series.
 	labelPoints = 32
-	// maxReadings is for the functions that need the readings themselves, and maxListed for a bare range selector.
-	maxReadings, maxListed = 500_000_000, 2_000_000
+	// maxReadings is for the functions of windows.
+	maxReadings = 500_000_000
 	// reducedReadings is how many readings count as one if the replicas reduce them to gists.
 	reducedReadings = 10
 	// maxScanned is for sources × steps in all native questions together. It is the limit of a single one.

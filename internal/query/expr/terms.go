@@ -114,13 +114,3 @@ terms:
 	}
 	return nil
 }
-
-// reportedTerm returns the term of a machine that a report is about, or nil.
-func reportedTerm(snapshot *inventory.Snapshot, machine string, term int) *catalog.Machine {
-	for _, m := range snapshot.Terms(machine) {
-		if m.ReportedTerm() == term {
-			return m
-		}
-	}
-	return nil
-}
