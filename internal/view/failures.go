@@ -72,13 +72,20 @@ func (r *Reader) Retract(i int, f *Failures, bears func(scrape.Failure) bool) {
 	if f == nil {
 		return
 	}
-	var failed []model.Span
+	r.Sources[i].amendments.Retracted = model.Union(slices.Concat(f.Spans(bears), f.retracted), math.MaxInt)
+}
+
+// Spans returns the time of the failures that bear on a question. f may be nil.
+func (f *Failures) Spans(bears func(scrape.Failure) bool) (failed []model.Span) {
+	if f == nil {
+		return nil
+	}
 	for failure, spans := range f.spans {
 		if bears(failure) {
 			failed = append(failed, spans...)
 		}
 	}
-	r.Sources[i].amendments.Retracted = model.Union(slices.Concat(model.Union(failed, mostFailedSpans), f.retracted), math.MaxInt)
+	return model.Union(failed, mostFailedSpans)
 }
 
 // RetractFailed is [Reader.Failures] and [Reader.Retract] for a question about one metric.

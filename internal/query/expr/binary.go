@@ -39,6 +39,9 @@ func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 	case rest != nil:
 		op, other = atAnyStep(bounds.Share), rest
 	}
+	if compares && c.holes == ignoreHoles {
+		op = byShownValues(op, e.ReturnBool)
+	}
 	if compares && c.Ties {
 		op = withTies(op, e.ReturnBool)
 	}

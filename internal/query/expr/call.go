@@ -45,6 +45,9 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 		if c.Ties && (name == "floor" || name == "ceil" || name == "sgn") {
 			operand = c.filtering(operand, nil, wholeIfTied)
 		}
+		if c.holes == ignoreHoles && bounds.Jumps(name) {
+			operand = c.filtering(operand, nil, func(p bounds.Point, _ []bounds.Point) bounds.Point { return p.WithoutLosses() })
+		}
 		return c.pointwise(operand, nil, withUpToTwo(name, func(p, _, _ bounds.Point) bounds.Point { return f(p) }))
 	}
 	if f, ok := withScalars[name]; ok {

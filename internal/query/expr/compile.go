@@ -53,6 +53,8 @@ type scope struct {
 	shift shift
 	// inner tells that the part's series are reduced to others, so that a filter must keep all that may pass.
 	inner bool
+	// tied tells that an operator above needs what the part has lost to rounding, even if holes are ignored.
+	tied bool
 }
 
 // below returns the scope of an operator's operand.
@@ -168,6 +170,8 @@ func Unwrap(e parser.Expr) parser.Expr {
 
 // node compiles a part. Once that has run, only its result stays on the account of memory.
 func (c *compiler) node(e parser.Expr, s scope) node {
+	dropsLosses := c.holes == ignoreHoles && !s.tied
+	s.tied = seesTies(Unwrap(e), s.tied)
 	run := c.operator(Unwrap(e), s.below())
 	if c.counted[e] && c.err == nil {
 		run = c.recounted(e, run)
@@ -181,8 +185,8 @@ func (c *compiler) node(e parser.Expr, s scope) node {
 		if e.Type() == parser.ValueTypeVector {
 			v = v.withoutAbsent()
 		}
-		if c.holes == ignoreHoles { // the operators above then go by the values that are shown
-			if err := c.update(v, at.Count, func(p bounds.Point, _ int) bounds.Point { return p.WithoutLosses() }); err != nil {
+		if dropsLosses {
+			if err := c.dropLosses(v, at.Count); err != nil {
 				return nil, err
 			}
 		}

@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -187,8 +186,12 @@ type evaluation struct {
 	shared map[sharedKey]vector
 	// ruled has a flag for each instant of the latest run; see [evaluation.noteRuling]. The stretch that is being
 	// evaluated begins at the index stretch.
-	ruled   []atomic.Bool
+	ruled   points.Steps
 	stretch int
+	// incomplete has the instants of the latest run at which the stored readings alone lack something. lacking has those
+	// at which the part in hand is being evaluated. Both are nil unless holes are ignored.
+	incomplete, lacking points.Steps
+	holesUnreported     bool
 	// hidden has the unseen series of the result, by the first step of their stretch.
 	hidden map[int]vector
 	// overflowed tells that an attempt ended with errOverflow, and manyNames that one did with errManyNames.
@@ -283,6 +286,9 @@ func (e *evaluation) prepare() (*program, error) {
 	if err := e.interpret(); err != nil {
 		return nil, err
 	}
+	if e.Line == ObservedLine && e.drawsLines() {
+		return e.compile(ignoreHoles)
+	}
 	return e.compile(boundHoles)
 }
 
@@ -317,20 +323,20 @@ func (e *evaluation) answer(p *program) (_ *Result, err error) {
 	if result.Series, result.At, err = e.runSettled(p, result.At); err != nil {
 		return nil, err
 	}
-	if result.ruled = e.ruledOnDoubt(0, result.At.Count); result.ruled {
+	if result.ruled = e.ruled.HasAny(0, result.At.Count); result.ruled {
 		e.Warn("readings are missing, and could change which series pass where one bound was judged")
 	}
 	result.ordered = p.ordered && e.At.Count == 1
 	result.sort()
 	e.warnOfNothing()
-	if !result.Exact() {
+	if !result.Exact() || e.incomplete.HasAny(0, result.At.Count) {
 		err = e.warnOfHolds(p)
 	}
 	if err == nil && guess != nil {
 		result.Estimates, err = e.estimates(guess, result)
 	}
-	if err == nil && e.Line != "" && !slices.ContainsFunc(parser.ExtractSelectors(e.Expr), choosesVariants) {
-		err = e.drawLines(result)
+	if err == nil && e.drawsLines() {
+		e.drawLines(result)
 	}
 	return result, err
 }

@@ -1,5 +1,7 @@
 package expr
 
+import "time"
+
 // Instants are the times at which an expression is evaluated: First, First+Step, and so on, in Unix
 // milliseconds. Under an @ modifier they are all the same, and Step is 0.
 type Instants struct {
@@ -20,6 +22,9 @@ func Range(from, to, step int64) Instants {
 
 // At returns instant i.
 func (t Instants) At(i int) int64 { return t.First + int64(i)*t.Step }
+
+// text returns instant i as a message gives it.
+func (t Instants) text(i int) string { return time.UnixMilli(t.At(i)).UTC().Format(time.RFC3339) }
 
 func (t Instants) last() int64 { return t.At(t.Count - 1) }
 

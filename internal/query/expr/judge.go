@@ -233,18 +233,4 @@ func (e *evaluation) certainOnly(v vector) (vector, error) {
 }
 
 // noteRuling notes that a late reading could change what was judged at a step of the present stretch.
-func (e *evaluation) noteRuling(step int) {
-	if ruled := &e.ruled[e.stretch+step]; !ruled.Load() {
-		ruled.Store(true)
-	}
-}
-
-// ruledOnDoubt reports whether that was noted for any instant of the latest run, from one index up to another.
-func (e *evaluation) ruledOnDoubt(from, to int) bool {
-	for i := from; i < to; i++ {
-		if e.ruled[i].Load() {
-			return true
-		}
-	}
-	return false
-}
+func (e *evaluation) noteRuling(step int) { e.ruled.Add(e.stretch+step, e.stretch+step+1) }

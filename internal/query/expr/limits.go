@@ -3,12 +3,12 @@ package expr
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -270,9 +270,15 @@ func (e *evaluation) run(p *program, at Instants) (all vector, _ error) {
 	before, index := e.held, map[string]int{}
 	hidden := map[int]vector{} // the unseen series of each stretch, by its first step
 	var hiddenBytes int64
-	e.ruled = make([]atomic.Bool, at.Count)
+	e.ruled = make(points.Steps, at.Count)
+	if p.holes == ignoreHoles {
+		e.incomplete = make(points.Steps, at.Count)
+	}
 	for first := 0; first < at.Count; first += length {
 		e.stretch = first
+		if p.holes == ignoreHoles {
+			e.lacking = e.incomplete[first:min(first+length, at.Count)]
+		}
 		v, err := p.root(at.after(first).head(length))
 		clear(e.shared)
 		if err != nil {

@@ -3,7 +3,6 @@ package expr
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -29,26 +28,25 @@ const (
 // Lines lists the lines that an address can choose.
 var Lines = []Line{CertainLine, PossibleLine, ObservedLine}
 
+// drawsLines tells whether the request has a line that applies to its expression.
+func (e *evaluation) drawsLines() bool {
+	return e.Line != "" && !slices.ContainsFunc(parser.ExtractSelectors(e.Expr), choosesVariants)
+}
+
 // drawLines replaces each uncertain point of a result by one figure, or drops it, and warns of that.
-func (e *evaluation) drawLines(result *Result) error {
+func (e *evaluation) drawLines(result *Result) {
+	if e.Line == ObservedLine {
+		e.drawObserved(result)
+		return
+	}
 	where := uncertaintyOf(result)
 	if where.uncertain == 0 {
-		return nil
+		return
 	}
-	var meaning string
-	if e.Line == ObservedLine {
-		meaning = "they show what the stored readings alone give, which may be too low or too high"
-		if err := e.observe(result); err != nil {
-			return err
-		}
-	} else {
-		meaning = e.keepPassing(result.Series)
-	}
+	meaning := e.keepPassing(result.Series)
 	result.Series = vector(result.Series).withoutAbsent()
-	when := func(step int) string { return time.UnixMilli(result.At.At(step)).UTC().Format(time.RFC3339) }
 	e.Warn("%d of %d points are incomplete, in %d series, from %s to %s: %s",
-		where.uncertain, where.points, where.series, when(where.first), when(where.last), meaning)
-	return nil
+		where.uncertain, where.points, where.series, result.At.text(where.first), result.At.text(where.last), meaning)
 }
 
 // uncertainty counts the points of a result, and says where the uncertain ones lie.
@@ -156,33 +154,4 @@ func valuesOf(e parser.Expr) parser.Expr {
 		}
 	}
 	return Unwrap(e)
-}
-
-// observe evaluates the expression again as if no reading were missing, and takes the uncertain points from that.
-func (e *evaluation) observe(result *Result) error {
-	p, err := e.compile(ignoreHoles)
-	if err != nil {
-		return err
-	}
-	stored, err := e.runAt(p, result.At)
-	if err != nil {
-		return err
-	}
-	if err := e.listAlso(result, stored); err != nil {
-		return err
-	}
-	groups, index := everyLabel.split(stored)
-	for _, s := range slices.DeleteFunc(slices.Clone(result.Series), Series.Exact) {
-		group, found := index[string(everyLabel.key(nil, s.Labels))]
-		for i, p := range s.Points {
-			if p.Settled() {
-				continue
-			}
-			s.Points[i] = bounds.Point{}
-			if found && groups[group][0].Points[i].Presence != bounds.Absent {
-				s.Points[i] = bounds.Exactly(groups[group][0].Points[i].Value())
-			}
-		}
-	}
-	return nil
 }

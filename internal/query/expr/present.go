@@ -101,7 +101,7 @@ func (e *evaluation) settle(at Instants, settled int64) Instants {
 // mayChange reports whether a late reading could change what the asker sees of a result, at some of its instants.
 func (e *evaluation) mayChange(v vector, from, to int) bool {
 	seesMissing := from < to && slices.Contains(Variants(e.Expr), Missing)
-	return e.ruledOnDoubt(from, to) || slices.ContainsFunc(v, func(s Series) bool {
+	return e.ruled.HasAny(from, to) || e.incomplete.HasAny(from, to) || slices.ContainsFunc(v, func(s Series) bool {
 		return slices.ContainsFunc(s.Points[from:to], func(p bounds.Point) bool {
 			return !p.Settled() || seesMissing && p.Presence != bounds.Absent && p.Missing > 0
 		})

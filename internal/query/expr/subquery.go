@@ -40,7 +40,7 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s
 		for _, sampling := range samplings {
 			some := *w
 			some.ends, some.parameter, some.at = w.ends.after(first).head(sampling.steps), w.parameter[first:], w.at.after(first).head(sampling.steps)
-			v, err := c.sample(operand, &some, sampling.resolution)
+			v, err := c.sample(operand, &some, first, sampling.resolution)
 			if err != nil || len(samplings) == 1 {
 				return v, err
 			}
@@ -87,13 +87,23 @@ func (e *evaluation) extend(all vector, rows map[string][]int, pieces vector, fi
 	return all, nil
 }
 
-// sample applies a function to windows of an operand's points, at one resolution.
-func (e *evaluation) sample(operand node, w *windows, resolution int64) (vector, error) {
+// sample applies a function to windows of an operand's points, at one resolution. The first window is that of some step.
+func (e *evaluation) sample(operand node, w *windows, first int, resolution int64) (vector, error) {
 	inside := w.ends.inside(w.length, resolution)
 	if inside.Count == 0 {
 		return nil, nil
 	}
+	outer := e.lacking
+	if outer != nil {
+		e.lacking = make(points.Steps, inside.Count)
+	}
 	v, err := operand(inside)
+	for i := 0; outer != nil && i < w.ends.Count; i++ {
+		if e.lacking.HasAny(inside.upTo(w.ends.At(i)-w.length), inside.upTo(w.ends.At(i))) {
+			outer.Add(first+i, first+i+1)
+		}
+	}
+	e.lacking = outer
 	if err != nil {
 		return nil, err
 	}

@@ -6,10 +6,10 @@ import (
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
-// findFailures finds the scrapes of a chain that are not whole for some metrics. The stored readings alone know of no hole.
+// findFailures finds the scrapes of a chain that are not whole for some metrics.
 func (w *Worker) findFailures(chain []int) error {
 	clear(w.targets.failures)
-	if w.Observed || w.Lists() {
+	if w.Observed && !w.ReportsHoles || w.Lists() {
 		return nil
 	}
 	for _, i := range chain {
@@ -28,12 +28,20 @@ func (w *Worker) findFailures(chain []int) error {
 	return nil
 }
 
-// retractFailed makes a source unknown where it has failed for a metric, or for any that the question may mean.
+// retractFailed makes a source unknown where it has failed for a metric, or for any that the question may mean. The stored
+// samples alone know of no hole, so there that time is only reported.
 func (w *Worker) retractFailed(source int, metric string) {
-	w.Reader.Retract(source, w.targets.failures[source], func(f scrape.Failure) bool {
+	bears := func(f scrape.Failure) bool {
 		if metric == catalog.AnyMetric {
 			return f.MayCover(w.Metrics.Prefix())
 		}
 		return f.Covers(metric)
-	})
+	}
+	if !w.Observed {
+		w.Reader.Retract(source, w.targets.failures[source], bears)
+		return
+	}
+	for _, span := range w.targets.failures[source].Spans(bears) {
+		w.noteSamples(source, span)
+	}
 }

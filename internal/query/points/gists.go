@@ -43,7 +43,7 @@ func (w *Worker) addGistsOf(chain []int, gists []gist.Gist) error {
 	}
 	w.chain = chain
 	w.describeStream()
-	w.findHoles()
+	w.prepare()
 	w.setHistory(nil, nil)
 	f, holes := &w.windows, w.windows.allHoles
 	window := &f.ofGist

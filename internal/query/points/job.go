@@ -24,6 +24,8 @@ type Job struct {
 
 	memory             level.Memory
 	rows, listed, work atomic.Int64
+	// lacking is nil unless the question reports holes.
+	lacking Steps
 
 	mu       sync.Mutex
 	finished int // tasks
@@ -67,6 +69,9 @@ func (q *Question) Cost(sources []catalog.Source) time.Duration {
 // NewJob cuts the sources that a replica has into tasks. The memory grows by what they hold.
 func NewJob(q *Question, selected []catalog.Selected, metricName func(uint32) string, memory level.Memory) *Job {
 	j, span := &Job{Question: q, Reads: q.Range(), memory: memory, keys: map[string]bool{}}, q.Range()
+	if q.ReportsHoles {
+		j.lacking = make(Steps, q.Buckets)
+	}
 	type kind struct {
 		shard  int
 		metric uint32 // of streams

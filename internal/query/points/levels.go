@@ -137,7 +137,7 @@ func (w *Worker) standInSlot(k int, st *model.Stretch, instant int64) stand {
 	if st.Values != nil {
 		return stand{time: int64(st.Values[(instant-st.From)/s.Period]), term: k, held: true}
 	}
-	found := stand{time: int64(st.Value), term: k, held: st.Held, doubtful: st.Doubtful && !w.Observed, certain: st.Certain}
+	found := stand{time: int64(st.Value), term: k, held: st.Held, doubtful: st.Doubtful, certain: st.Certain}
 	if found.doubtful {
 		window := s.Window(model.Span{From: instant, To: instant + 1})
 		l.holes = s.Holes(l.holes[:0], window)

@@ -41,6 +41,9 @@ type Question struct {
 	Parameter []bounds.Point
 	// Observed goes by the known samples alone, as if nothing were missing.
 	Observed bool
+	// ReportsHoles adds to such an answer a row of notes, with the [Steps] that lack something. Only a cluster with
+	// placement.DatedFeatures may be asked for that.
+	ReportsHoles bool
 	// By are the labels that rows keep.
 	By Names
 	// Tally adds up the rows that agree in those.

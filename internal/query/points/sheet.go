@@ -80,7 +80,7 @@ func (w *Worker) writeSheets(sheets []*sheet) error {
 			sheets[0].rows[key] = row
 		}
 	}
-	return w.writeSheet(sheets[0])
+	return cmp.Or(w.writeSheet(sheets[0]), w.writeLacking())
 }
 
 func (w *Worker) writeSheet(s *sheet) error {

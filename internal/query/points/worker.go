@@ -148,6 +148,9 @@ func (w *Worker) prepare() {
 	default:
 		w.findHoles()
 	}
+	if w.Observed {
+		w.passOverHoles()
+	}
 }
 
 // termAt returns the index in the chain of the source that has a reading at some time.
@@ -178,6 +181,9 @@ func unknown(l scrape.Limits, presence bounds.Presence, missing int64) bounds.Po
 func (w *Worker) addSeries(times []int64, values []float64) error {
 	if err := cmp.Or(w.ctx.Err(), w.spend(time.Duration(len(times))*sampleCost+time.Duration(w.Buckets)*pointCost)); err != nil {
 		return err
+	}
+	if w.ReportsHoles {
+		w.noteUnknown(times, values)
 	}
 	if w.windows.function.Sweeps() && len(times) >= 2 {
 		return w.addSwept(times, values)

@@ -2,6 +2,7 @@ package bounds
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -222,12 +223,20 @@ func Carrying(name string, f function) function {
 		return stepping(f, func(a, b, c Point) Point { return f(a.widest(), b, c) })
 	case "round":
 		return stepping(f, trulyRounded)
-	case "minute", "hour", "day_of_week", "day_of_month", "day_of_year", "month", "year", "days_in_month":
-		return stepping(f, func(a, b, c Point) Point { return f(truncated(a), b, c) })
 	case "sin", "cos", "tan", "atan2", "^":
 		return smooth(name, f, atEnds(f))
 	}
+	if Jumps(name) { // a function of the calendar
+		return stepping(f, func(a, b, c Point) Point { return f(truncated(a), b, c) })
+	}
 	return smooth(name, f, f)
+}
+
+// Jumps tells whether [Carrying] gives a function bounds in place of a value where rounding could decide it.
+func Jumps(name string) bool {
+	return slices.Contains([]string{
+		"ceil", "floor", "sgn", "round", "minute", "hour", "day_of_week", "day_of_month", "day_of_year", "month", "year", "days_in_month",
+	}, name)
 }
 
 func carrying(name string, op Operator) Operator {

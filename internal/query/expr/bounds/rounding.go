@@ -157,6 +157,14 @@ func Ties(a, b Point) bool {
 // WithoutLosses returns the point as if its bounds had not been rounded.
 func (p Point) WithoutLosses() Point { return p.between(p.Lower, p.Upper) }
 
+// DropLosses makes some points as if their bounds had not been rounded.
+func DropLosses(points []Point) {
+	for i := range points {
+		p := &points[i]
+		p.lost, p.least, p.most = false, 0, 0
+	}
+}
+
 // widest returns the point with bounds that allow for all that was lost.
 func (p Point) widest() Point {
 	p.Lower, p.Upper = p.widestBounds()
