@@ -38,9 +38,9 @@ type Slice struct {
 	targets      []Source
 	byMetric     atomic.Pointer[[]*metricSources] // in the order of metrics
 
-	corrected       correctedMachines
-	late            lateIndex
-	targetsByMetric atomic.Pointer[[]metricTargets] // the newest first
+	corrected   correctedMachines
+	late        lateIndex
+	targetIndex targetIndex
 }
 
 // members is a set of indexes into Slice.Machines.

@@ -125,67 +125,86 @@ type targetFilter struct {
 	metric string
 	tests  filter
 	always Matchers // those of the labels that every target fixes
-	allows map[Profile]bool
+	// hashes has, for each test that lists the values which pass, their hashes in order.
+	hashes [][]uint32
 	// candidates, unless it is nil, narrows [AnyMetric].
 	candidates func(Profile) Candidates
 }
 
 func newTargetFilter(metric string, matchers Matchers) *targetFilter {
-	always := slices.DeleteFunc(slices.Clone(matchers), func(m *Matcher) bool { return m.Name != SiteLabel && m.Name != MachineLabel })
-	return &targetFilter{metric, newFilter(matchers), always, map[Profile]bool{}, nil}
+	always := slices.DeleteFunc(slices.Clone(matchers), func(m *Matcher) bool { return !IsAlwaysFixed(m.Name) })
+	f := &targetFilter{metric: metric, tests: newFilter(matchers), always: always, hashes: make([][]uint32, len(matchers))}
+	for i, t := range f.tests {
+		for _, value := range t.values() {
+			f.hashes[i] = append(f.hashes[i], hashOfValue(value))
+		}
+		slices.Sort(f.hashes[i])
+	}
+	return f
 }
 
 func (f *targetFilter) apply(slice *Slice) Selected {
-	all := f.answering(slice)
-	if !slices.ContainsFunc(f.tests, func(t test) bool { return t.Name != SiteLabel || !t.Matches(slice.Site) }) {
-		return all
+	none, all := Selected{Slice: slice}, slice.Targets()
+	if len(all) == 0 || len(f.metric) > scrape.MaxNameBytes {
+		return none
 	}
-	return selectTargets(slice, all.Sources, f.matches)
-}
-
-func selectTargets(slice *Slice, among []Source, passes func(Source) bool) Selected {
-	selected := Selected{Slice: slice}
-	for _, target := range among {
-		if passes(target) {
-			selected.Sources = append(selected.Sources, target)
-			selected.Terms = selected.Terms || target.Machine.Term() > 1 || target.Resumes != 0 || target.Ended
+	narrowest, hashes, first := f.narrowestColumn(slice)
+	if first == len(all) {
+		return none
+	}
+	index := slice.targetKinds()
+	answers := make([]byte, 0, 32)
+	for _, t := range index.kinds {
+		answers = append(answers, 0)
+		if f.answersFor(t) {
+			answers[len(answers)-1] = 1
 		}
 	}
-	if len(selected.Sources) == len(among) {
-		selected.Sources = among
+	find := func() Selected {
+		selected := none
+		for i := first; i < len(all); i = narrowest.next(i+1, hashes) {
+			if answers[index.kindOf[i]] != 0 && (narrowest == nil || f.matches(all[i])) {
+				selected.add(all[i])
+			}
+		}
+		if len(selected.Sources) == len(all) {
+			selected.Sources = all
+		}
+		selected.ends = endsOf(selected.Sources)
+		return selected
 	}
-	selected.ends = endsOf(selected.Sources)
-	return selected
+	if narrowest != nil {
+		return find()
+	}
+	return index.ofKinds.get(string(answers), find)
 }
 
-// metricTargets is those of a slice that answer for a metric.
-type metricTargets struct {
-	metric string
-	Selected
-}
-
-// keptMetrics is for how many a slice remembers them. A pattern allows any number.
-const keptMetrics = 16
-
-func (f *targetFilter) answering(slice *Slice) Selected {
-	if len(slice.Targets()) == 0 || len(f.metric) > scrape.MaxNameBytes {
-		return Selected{Slice: slice}
-	}
-	if f.candidates != nil { // which the metric does not tell
-		return selectTargets(slice, slice.Targets(), f.answers)
-	}
-	known := *cmp.Or(slice.targetsByMetric.Load(), new([]metricTargets))
-	for i := range known {
-		if known[i].metric == f.metric {
-			return known[i].Selected
+// narrowestColumn returns the column of the test that passes over the most targets of a slice at its beginning, the test's hashes, and
+// the first target that may pass. The column is nil if all of them pass every test, or if none does.
+func (f *targetFilter) narrowestColumn(slice *Slice) (narrowest column, hashes []uint32, first int) {
+	for i := range f.tests {
+		t := &f.tests[i]
+		if t.Name == SiteLabel {
+			if !t.passes(slice.Site) {
+				return nil, nil, len(slice.Targets())
+			}
+			continue
+		}
+		c := slice.column(t.Name)
+		next := c.next(0, f.hashes[i])
+		if c != nil && (narrowest == nil || next > first) {
+			narrowest, hashes, first = c, f.hashes[i], next
 		}
 	}
-	found := metricTargets{strings.Clone(f.metric), selectTargets(slice, slice.Targets(), f.answers)}
-	slice.targetsByMetric.Store(new(append([]metricTargets{found}, known[:min(len(known), keptMetrics-1)]...)))
-	return found.Selected
+	return narrowest, hashes, first
 }
 
-func (f *targetFilter) passes(s Source) bool { return f.matches(s) && f.answers(s) }
+func (s *Selected) add(target Source) {
+	s.Sources = append(s.Sources, target)
+	s.Terms = s.Terms || target.Machine.Term() > 1 || target.Resumes != 0 || target.Ended
+}
+
+func (f *targetFilter) passes(s Source) bool { return f.matches(s) && f.answersFor(s.Target) }
 
 func (f *targetFilter) matches(s Source) bool {
 	for i := range f.tests {
@@ -196,14 +215,10 @@ func (f *targetFilter) matches(s Source) bool {
 	return true
 }
 
-func (f *targetFilter) answers(s Source) bool {
+func (f *targetFilter) answersFor(t *Target) bool {
 	if f.metric == AnyMetric {
-		return f.answersForAny(s.Target)
+		return f.answersForAny(t)
 	}
-	allows, known := f.allows[s.Target.Profile]
-	if !known {
-		_, allows = s.Target.Profile.Limits(f.metric)
-		f.allows[s.Target.Profile] = allows
-	}
-	return allows && s.Target.answersFor(f.metric)
+	_, answers := t.Limits(f.metric)
+	return answers
 }
