@@ -22,14 +22,21 @@ import (
 // any such label is refused.
 func (s *server) openLabels(r *http.Request, parsed parser.Expr) ([]string, error) {
 	selecting, grouping := labelsIn(parsed)
-	if len(selecting)+len(grouping) == 0 {
+	used := slices.Concat(selecting, grouping)
+	if !slices.ContainsFunc(used, s.lacksLabel(r)) {
 		return nil, nil
 	}
-	known, err := s.knownLabels(r, slices.Concat(selecting, grouping))
+	known, err := s.knownLabels(r, used)
 	if err == nil || !s.selectsSeries(r, parsed) {
 		return nil, err
 	}
 	return slices.DeleteFunc(grouping, func(name string) bool { return slices.Contains(known, name) }), nil
+}
+
+// lacksLabel returns the test for a label that no machine has which the caller may see.
+func (s *server) lacksLabel(r *http.Request) func(name string) bool {
+	snapshot, visible := s.Keeper.Current(), callerOf(r).CanRead
+	return func(name string) bool { return name != expr.NameLabel && !snapshot.HasLabelAt(name, visible) }
 }
 
 // selectsSeries tells whether an expression has a metric that targets may give, with any labels.
@@ -69,8 +76,7 @@ func labelsIn(parsed parser.Expr) (selecting, grouping []string) {
 
 // warnOfMatchers names a label that nothing has, where its matcher passes all series for that. The result cannot tell.
 func (s *server) warnOfMatchers(r *http.Request, parsed parser.Expr, result *expr.Result) {
-	known := s.Keeper.Current().LabelNames(callerOf(r).CanRead)
-	isUnknown := func(name string) bool { return name != expr.NameLabel && !slices.Contains(known, name) }
+	isUnknown := s.lacksLabel(r)
 	for _, matchers := range parser.ExtractSelectors(parsed) {
 		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return isUnknown(m.Name) }) {
 			continue

@@ -25,6 +25,13 @@ func (s *Catalog) LabelNames(at func(site string) bool) []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
+// HasLabelAt tells whether a name is among the [Catalog.LabelNames] of some sites. It stops at the first slice that has it.
+func (s *Catalog) HasLabelAt(name string, at func(site string) bool) bool {
+	return name == SiteLabel || name == MachineLabel || slices.ContainsFunc(s.slices, func(slice *Slice) bool {
+		return at(slice.Site) && len(slice.postings(name)) > 0
+	})
+}
+
 // Misspelt returns the first of some matchers that wants a site or a label's value which no machine has, and the nearest
 // that one has. It returns nil if there is none.
 func (s *Catalog) Misspelt(matchers Matchers) (_ *Matcher, nearest string) {

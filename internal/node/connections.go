@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lacuna-archive/lacuna/internal/api"
+	"github.com/lacuna-archive/lacuna/internal/base/socket"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 )
 
@@ -74,7 +75,7 @@ func (cs *connections) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &clientConn{Conn: conn, all: cs}
+	c := &clientConn{Conn: socket.Quiet(conn), all: cs}
 	c.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String())
 	c.headMemory = cs.account.Open(context.Background(), c.host)
 	var victim *clientConn
@@ -242,7 +243,7 @@ func (c *clientConn) Read(p []byte) (int, error) {
 
 // CloseWrite lets the HTTP server deliver a refusal to a client that is still sending.
 func (c *clientConn) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := socket.TCP(c.Conn); ok {
 		return tcp.CloseWrite()
 	}
 	return nil

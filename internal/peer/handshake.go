@@ -120,7 +120,7 @@ func (t *Transport) dial(ctx context.Context, node, address, purpose string) (_ 
 		return nil, theirs, err
 	}
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
-	var socket net.Conn = &spillConn{Conn: raw}
+	var socket net.Conn = newSpillConn(raw)
 	if t.cfg.TLS != nil {
 		socket = t.whileTrusted(tls.Client(socket, t.cfg.TLS))
 	}
@@ -236,7 +236,7 @@ func (t *Transport) acceptLoop() {
 func (t *Transport) serve(raw net.Conn) {
 	keep := context.AfterFunc(t.ctx, func() { raw.Close() })
 	defer keep()
-	var socket net.Conn = &spillConn{Conn: raw}
+	var socket net.Conn = newSpillConn(raw)
 	if t.cfg.TLS != nil {
 		socket = t.whileTrusted(tls.Server(socket, t.cfg.TLS))
 	}

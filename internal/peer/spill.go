@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/lacuna-archive/lacuna/internal/base/socket"
 )
 
 // spillConn lets a goroutine that must never wait write to a socket, even through TLS. After begin, what the
@@ -16,6 +18,8 @@ type spillConn struct {
 	mu   sync.Mutex
 	rest []byte
 }
+
+func newSpillConn(c net.Conn) *spillConn { return &spillConn{Conn: socket.Quiet(c)} }
 
 // beneath returns the one that a connection of the transport was made on.
 func beneath(c net.Conn) *spillConn {

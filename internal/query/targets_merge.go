@@ -170,7 +170,7 @@ func (t *targetMerger) warnings(ctx context.Context) (warnings []string) {
 		fixes := func(s catalog.Source) bool { return s.FixedLabel(name) != "" }
 		if !slices.Contains(t.rows.Labelled, name) &&
 			!slices.ContainsFunc(t.plan.targets, func(s catalog.Selected) bool { return slices.ContainsFunc(s.Sources, fixes) }) &&
-			!slices.Contains(t.snapshot.LabelNames(func(site string) bool { return !limited || slices.Contains(sites, site) }), name) {
+			!t.snapshot.HasLabelAt(name, func(site string) bool { return !limited || slices.Contains(sites, site) }) {
 			warnings = append(warnings, fmt.Sprintf(lack, name))
 		}
 	}
