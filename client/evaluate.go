@@ -19,9 +19,14 @@ func (c *Client) Evaluate(ctx context.Context, x Expression) (*Evaluation, error
 	req := &request{method: http.MethodPost, target: "/v1/eval"}
 	req.takeWait(&x.Wait)
 	req.contentType, req.body = formType, []byte(x.Values().Encode())
-	var out Evaluation
-	if err := c.callJSON(ctx, req, nil, &out); err != nil {
+	r, err := c.do(ctx, req)
+	if err != nil {
 		return nil, err
 	}
-	return &out, nil
+	defer r.close()
+	evaluation, err := wire.DecodeJSONEvaluation(r.body.Bytes())
+	if err != nil {
+		return nil, r.notFromANode(err)
+	}
+	return evaluation, nil
 }

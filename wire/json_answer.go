@@ -105,14 +105,16 @@ func (d *answerDecoder) count(c *Counts, name []byte) {
 	}
 }
 
-func (d *answerDecoder) series() (s Series) {
-	figures := func() Floats {
-		if d.peek() != '[' { // not even null, which Floats refuses too
-			d.unexpected('[')
-		}
-		return d.floats.read(&d.jsonScanner, d.float)
+func (d *answerDecoder) figures() Floats {
+	if d.peek() != '[' { // not even null, which Floats refuses too
+		d.unexpected('[')
 	}
-	counts := func() []int64 { return d.ints.read(&d.jsonScanner, d.integer) }
+	return d.floats.read(&d.jsonScanner, d.float)
+}
+
+func (d *answerDecoder) integers() []int64 { return d.ints.read(&d.jsonScanner, d.integer) }
+
+func (d *answerDecoder) series() (s Series) {
 	for more := d.open('{', '}'); more; more = d.more('}') {
 		switch string(d.name()) {
 		case "labels":
@@ -120,21 +122,21 @@ func (d *answerDecoder) series() (s Series) {
 		case "unseen":
 			s.Unseen = d.boolean()
 		case "observed":
-			s.Observed = figures()
+			s.Observed = d.figures()
 		case "lower":
-			s.Lower = figures()
+			s.Lower = d.figures()
 		case "upper":
-			s.Upper = figures()
+			s.Upper = d.figures()
 		case "good_enough":
 			s.GoodEnough = d.marks.read(&d.jsonScanner, d.boolean)
 		case "coverage":
-			s.Coverage = figures()
+			s.Coverage = d.figures()
 		case "stored":
-			s.Stored = counts()
+			s.Stored = d.integers()
 		case "missing":
-			s.Missing = counts()
+			s.Missing = d.integers()
 		case "in_tail":
-			s.InTail = counts()
+			s.InTail = d.integers()
 		default:
 			d.skip()
 		}

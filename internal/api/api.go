@@ -35,8 +35,8 @@ var OpenAPI []byte
 // Node tells how the node behind the API is doing.
 type Node interface {
 	// AwaitMember returns nil once the node has an inventory to serve requests
-	// by. If ctx ends first, it returns what the node waits for.
-	AwaitMember(ctx context.Context) error
+	// by. If ctx or the patience ends first, it returns what the node waits for.
+	AwaitMember(ctx context.Context, patience time.Duration) error
 	// Ready returns nil if the node may vote and answer for all its shards. It never waits.
 	Ready() error
 	// Cluster asks every node how it is doing.
@@ -200,9 +200,7 @@ func (s *server) joined(serve endpoint) endpoint {
 }
 
 func (s *server) awaitMember(r *http.Request) error {
-	grace, cancel := context.WithTimeout(r.Context(), startGrace)
-	defer cancel()
-	return s.Node.AwaitMember(grace)
+	return s.Node.AwaitMember(r.Context(), startGrace)
 }
 
 func (s *server) ready(w http.ResponseWriter, r *http.Request) error {

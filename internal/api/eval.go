@@ -110,8 +110,8 @@ func sendEvaluation(w http.ResponseWriter, r *http.Request, x wire.Expression, r
 	if x.Step == 0 && x.Time == 0 {
 		reply.Age = wire.Duration(now - result.At.First)
 	}
-	text, err := spellWithin(r.Context(), reply, reserved/2)
-	if err != nil {
+	text := &reservedText{ctx: r.Context(), reserved: reserved / 2}
+	if err := reply.WriteJSON(text); err != nil {
 		return err
 	}
 	return text.send(w)

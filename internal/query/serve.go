@@ -24,12 +24,12 @@ const (
 
 var errStarting = errors.New("the node is still reading its disk")
 
-func (e *Service) views(ctx context.Context, shards []int) []View {
+func (e *Service) views(ctx context.Context, shards []int, wait time.Duration) []View {
 	barrier := e.barrier.Load()
 	if barrier == nil {
 		return slices.Repeat([]View{{Err: errStarting}}, len(shards))
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	return (*barrier)(ctx, shards)
 }
@@ -40,14 +40,13 @@ func (e *Service) views(ctx context.Context, shards []int) []View {
 // each shard hold the plan's revision before the shard is read, and a newer one on either of them
 // sends the plan back.
 func admit(ctx context.Context, e *Service, from string, r *request) (map[int]view.Shard, replyHead, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
-	defer cancel()
+	deadline := time.Now().Add(2 * patience)
 	if !r.Background {
 		e.Asked()
 		e.bulkPace.question()
 	}
 	if e.Inventory.Durable() < r.Revision {
-		if err := e.Inventory.SyncWith(ctx, from); err != nil {
+		if err := e.syncEither(ctx, [2]string{from}, time.Until(deadline)); err != nil {
 			return nil, replyHead{}, err
 		}
 	}
@@ -57,7 +56,7 @@ func admit(ctx context.Context, e *Service, from string, r *request) (map[int]vi
 	for attempt, left := 1, r.Shards; len(left) > 0; attempt++ {
 		var again []int
 		synced := map[[2]string]error{}
-		for i, found := range e.views(ctx, left) {
+		for i, found := range e.views(ctx, left, min(patience, time.Until(deadline))) {
 			err := found.Err
 			if err == nil && (found.Revision < r.Revision || found.Revision > e.Inventory.Durable() && !r.Final) {
 				// A newer revision must come from the peer, but any replica can hold the plan's.
@@ -67,7 +66,11 @@ func admit(ctx context.Context, e *Service, from string, r *request) (map[int]vi
 				}
 				var done bool
 				if err, done = synced[nodes]; !done {
-					err = e.syncEither(ctx, nodes, attempt)
+					wait := e.syncWait(found.Peer)
+					if attempt == syncAttempts { // only the last attempt waits long
+						wait = patience
+					}
+					err = e.syncEither(ctx, nodes, min(wait, time.Until(deadline)))
 					synced[nodes] = err
 				}
 			}
@@ -102,13 +105,8 @@ func (e *Service) syncWait(node string) time.Duration {
 	return quickSync + 3*e.Transport.Gauge().Distance(node)
 }
 
-// syncEither syncs the inventory with the first node or, if that is slow, the second, if there is
-// one. Only the last attempt waits long.
-func (e *Service) syncEither(ctx context.Context, nodes [2]string, attempt int) error {
-	wait := e.syncWait(nodes[0])
-	if attempt == syncAttempts {
-		wait = patience
-	}
+// syncEither syncs the inventory with the first node or, if that is slow, the second, if there is one.
+func (e *Service) syncEither(ctx context.Context, nodes [2]string, wait time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	if nodes[1] == "" {

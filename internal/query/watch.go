@@ -179,7 +179,7 @@ func (w *watching) catchUpShards(ctx context.Context) error {
 		last, known := w.waiting.caughtUp.Load(shard)
 		return known && now.Sub(last.(time.Time)) < catchUpEvery
 	})
-	for i, found := range w.views(ctx, behind) {
+	for i, found := range w.views(ctx, behind, patience) {
 		if found.Err != nil {
 			return found.Err
 		}

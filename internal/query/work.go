@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
@@ -51,6 +52,9 @@ func (e *Service) runPage(ctx context.Context, job sched.Job) error {
 // parseCost is the rough processor time for parsing a byte of a match.
 const parseCost = 100 * time.Nanosecond
 
+// A match of up to shortMatch bytes, without a regular expression, takes less time to parse than to queue.
+const shortMatch = 256
+
 // ParseMatchers reads a match, and has held grow by the memory that it takes.
 func (e *Service) ParseMatchers(
 	ctx context.Context, asker, text string, held *memory.Reservation,
@@ -63,10 +67,16 @@ func (e *Service) ParseMatchers(
 	}
 	var set catalog.MatcherSet
 	var matchers catalog.Matchers
-	err := e.Run(ctx, sched.Single(asker, time.Duration(len(text))*parseCost, func() (err error) {
+	parse := func() (err error) {
 		matchers, err = set.Parse(text)
 		return err
-	}))
+	}
+	err := awaitSlot(ctx, 0)
+	if err == nil && len(text) <= shortMatch && !strings.Contains(text, "~") {
+		err = parse()
+	} else if err == nil {
+		err = e.Run(ctx, sched.Single(asker, time.Duration(len(text))*parseCost, parse))
+	}
 	if err != nil {
 		return nil, err
 	}
