@@ -69,19 +69,6 @@ func (w *Worker) setHistory(times []int64, values []float64) {
 	}
 }
 
-// setWindows sets the worker's points to the function of each window of a series.
-func (w *Worker) setWindows(times []int64, values []float64) error {
-	w.setHistory(times, values)
-	clear(w.points)
-	for i, end := w.stepsOf(times); i < end; i++ {
-		w.points[i] = w.pointAt(i)
-		if err := w.spendOn(&w.windows.window); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // stepsOf returns those whose windows may give a series a point. Many series of targets last only a while.
 func (w *Worker) stepsOf(times []int64) (first, end int) {
 	if !w.isTarget() || len(times) == 0 || w.Step == 0 {
@@ -90,46 +77,58 @@ func (w *Worker) stepsOf(times []int64) (first, end int) {
 	return w.Overlapping(model.Span{From: times[0], To: times[len(times)-1] + 1})
 }
 
-// addSwept is the quick way to add a series, for a function that sweeps and two samples or more.
-func (w *Worker) addSwept(times []int64, values []float64) (err error) {
-	f, isWhole := &w.windows, len(times) == len(w.times)
-	if w.Function == "deriv" { // which goes through each window
-		err = w.spend(time.Duration(int64(len(times))*min(w.Width/max(w.Step, 1), int64(w.Buckets))) * sampleCost)
-	}
+// addWindows adds the function of each window of a series. The sweep takes nearly all, and the caller the rest one by one.
+func (w *Worker) addWindows(times []int64, values []float64) (err error) {
+	f, isWhole := &w.windows, len(times) == len(w.times) && len(times) > 0
 	points, tallies := w.points, []bounds.Tally(nil)
-	if w.Tally && err == nil {
+	if w.Tally && f.function.AddsUp() && len(times) >= 2 {
 		points = nil
 		tallies, err = w.tallies()
-	}
-	if err != nil {
-		return err
 	}
 	if !f.swept || !isWhole {
 		first, end := w.stepsOf(times)
 		f.sweep.SetTimes(f.function, &w.Grid, first, end, times, f.allHoles)
 	}
-	f.swept = isWhole && &times[0] == &w.times[0]
+	f.swept, f.sweep.Parameter = isWhole && &times[0] == &w.times[0], w.Parameter
+	if err == nil && f.sweep.Visits() > 0 {
+		err = w.spend(time.Duration(f.sweep.Visits()) * sampleCost)
+	}
+	if err != nil {
+		return err
+	}
 	clear(points)
 	left := f.sweep.Apply(values, points, tallies)
-	if len(left) > 0 {
-		from, _ := slices.BinarySearch(times, w.Bucket(int(slices.Min(left))).From)
-		to, _ := slices.BinarySearch(times, w.Bucket(int(slices.Max(left))).To)
-		w.setHistory(times[from:to], values[from:to])
-	}
-	for i := 0; i < len(left) && err == nil; i++ {
-		step := int(left[i])
+	for known := 0; len(left) > 0 && err == nil; left = left[1:] {
+		step := int(left[0])
+		if known == 0 {
+			known = w.setHistoryOf(left, times, values)
+		}
+		known--
 		switch p := w.pointAt(step); {
-		case !w.Tally:
+		case points != nil:
 			points[step] = p
 		case p.Presence != bounds.Absent:
 			tallies[step].Add(p)
 		}
 		err = w.spendOn(&f.window)
 	}
-	if w.Tally || err != nil {
+	if points == nil || err != nil {
 		return err
 	}
 	return w.addPoints(nil)
+}
+
+// setHistoryOf sets the history for the first of some steps and those that follow it closely, and returns how many those are.
+func (w *Worker) setHistoryOf(steps []int32, times []int64, values []float64) (n int) {
+	span := w.Bucket(int(steps[0]))
+	far := w.Step * int64(len(w.windows.allHoles)) // each history takes all holes in
+	for ; n < len(steps) && w.Bucket(int(steps[n])).From <= span.To+far; n++ {
+		span.To = w.Bucket(int(steps[n])).To
+	}
+	from, _ := slices.BinarySearch(times, span.From)
+	to, _ := slices.BinarySearch(times, span.To)
+	w.setHistory(times[from:to], values[from:to])
+	return n
 }
 
 // pointAt returns the function of one window of the history. A target's series that has no sample there is among the unseen.

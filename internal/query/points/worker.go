@@ -185,22 +185,14 @@ func (w *Worker) addSeries(times []int64, values []float64) error {
 	if w.ReportsHoles {
 		w.noteUnknown(times, values)
 	}
-	if w.windows.function.Sweeps() && len(times) >= 2 {
-		return w.addSwept(times, values)
-	}
-	var err error
 	switch w.Function {
 	case Samples:
 		return w.writeSamples(times, values)
 	case Level, LastScrape:
 		w.setLevels(times, values)
-	default:
-		err = w.setWindows(times, values)
+		return w.addPoints(nil)
 	}
-	if err != nil {
-		return err
-	}
-	return w.addPoints(nil)
+	return w.addWindows(times, values)
 }
 
 // hidden says how many series an unseen point stands for, and the most that they add up to.

@@ -285,15 +285,8 @@ func quantileBelow(share float64, n int, sorted func(int) float64) float64 {
 	if !(share >= 0 && share <= 1) {
 		return quantileOf(share, n, sorted)
 	}
-	rank := times(Exactly(share), Exactly(float64(n-1))).widest().Lower
-	below := math.Floor(rank)
-	least := sorted(int(below))
-	if rank == below || least == -inf {
-		return least
-	}
-	weight := Exactly(minus(Exactly(rank), Exactly(below)).widest().Lower)
-	between := plus(times(Exactly(least), minus(Exactly(1), weight)), times(Exactly(sorted(int(below)+1)), weight))
-	return max(least, between.widest().Lower)
+	rank := rankBelow(share, n)
+	return rank.below(sorted(rank.index), sorted(rank.next()))
 }
 
 // Scalar is PromQL's scalar: the one point, or NaN if there are none or several.

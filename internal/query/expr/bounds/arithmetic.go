@@ -44,6 +44,14 @@ func (p *Point) isPlain() bool {
 // near returns the point with one value, beside which the true one lies.
 func (p Point) near(v float64, side exact.Side) Point { return p.plainResult(&sure, v, side) }
 
+// setNear makes an absent point a certain one with a finite value, beside which the true one lies.
+func (p *Point) setNear(v float64, side exact.Side) {
+	p.Lower, p.Upper, p.Presence = v, v, Certain
+	if side != 0 {
+		p.lost, p.least, p.most = true, stepped(v, side&exact.Below), stepped(v, side&exact.Above)
+	}
+}
+
 var sure = Exactly(0)
 
 // plainResult is [Point.near] for a result of two points.

@@ -1,7 +1,6 @@
 package bounds
 
 import (
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 )
 
@@ -63,12 +62,8 @@ func (c *Caller) fit(w *Window) line {
 	if w.gist.Count > 0 {
 		return fit(&w.gist)
 	}
-	times, values := buffers.Sized(c.times, len(w.Samples)), buffers.Sized(c.values, len(w.Samples))
-	for i, s := range w.Samples {
-		times[i], values[i] = s.T, s.F
-	}
-	c.times, c.values = times, values
-	return fit(new(gist.OfLine(times, values)))
+	c.setColumns(w)
+	return fit(new(gist.OfLine(c.times, c.values)))
 }
 
 // stretched is delta, increase or rate for a window without doubts. It divides last, so that a short result is exact.

@@ -10,24 +10,32 @@ import (
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
-// Sweep is the quick way to rates, deltas and slopes, for the windows of a series that have no doubts. It gives the values
-// that a [Caller] would. What depends on the times alone is found once, for all series that have those.
+// Sweep gives a function of all the windows of a series that have no doubts. It gives the points that a [Caller] would.
+// What depends on the times alone is found once, for all series that have those.
 type Sweep struct {
+	// Parameter has the function's parameter for each step. Without it, that is 0.
+	Parameter []Point
+
 	function WindowFunction
 	grid     model.Grid
 	times    []int64
 	cuts     []cut
+	// covered is the number of samples in all cuts together.
+	covered int64
 	// doubted has the steps whose windows have doubts, and left those and the others that a series leaves to a Caller.
 	doubted, left []int32
 	// digits are those of a series' samples, and risen the same without resets.
 	digits, risen []int64
-	terms         []float64
-	groups        []gathered
+	// greatestDigits is a size above 0 that none of those exceeds.
+	greatestDigits int64
+	terms          []float64
+	peaks          [2]peak
+	groups         []gathered
 	// hasOdd tells that some cut has no fraction.
 	hasOdd bool
 }
 
-// cut is a window with two samples or more. Its change is multiplied by times and divided by over.
+// cut is a window with enough samples for the function. For a rate or the like, its change is multiplied by times and divided by over.
 type cut struct {
 	step, first, last int32
 	times, over       int64
@@ -35,14 +43,27 @@ type cut struct {
 	most int64
 }
 
-// Sweeps tells whether a [Sweep] can give the function.
-func (f WindowFunction) Sweeps() bool { return f.fewest == 2 && f.name != "predict_linear" }
+func (c *cut) samples() int64 { return int64(c.last-c.first) + 1 }
+
+// AddsUp tells whether a [Sweep] can add the function to tallies, without a point for each series.
+func (f WindowFunction) AddsUp() bool { return f.slide == nil }
+
+// Visits returns about how many samples' work a series takes, beyond one pass through its samples and one through its steps.
+func (s *Sweep) Visits() int64 {
+	switch s.function.name {
+	case "deriv":
+		return s.covered
+	case "quantile_over_time":
+		return int64(min(s.sortedCost(), s.pickingCost()) / 6)
+	}
+	return 0
+}
 
 // SetTimes prepares for series with samples at some times, which must stay as they are. The holes are in order.
 // Only the steps from one up to another count.
 func (s *Sweep) SetTimes(f WindowFunction, grid *model.Grid, fromStep, toStep int, times []int64, holes []model.Hole) {
 	s.Flush()
-	s.function, s.grid, s.times, s.doubted, s.hasOdd = f, *grid, times, s.doubted[:0], false
+	s.function, s.grid, s.times, s.doubted, s.hasOdd, s.covered = f, *grid, times, s.doubted[:0], false, 0
 	cuts, n := buffers.Sized(s.cuts, grid.Buckets), 0
 	first, end, stride, lastTwo := 0, 0, 0, f.Gist == gist.LastTwo
 	var before spacing
@@ -57,21 +78,21 @@ func (s *Sweep) SetTimes(f WindowFunction, grid *model.Grid, fromStep, toStep in
 		if len(holes) > 0 && holes[0].From < window.To {
 			s.doubted = append(s.doubted, step)
 			continue
-		} else if end-first < 2 {
+		} else if end-first < f.fewest {
 			continue
 		}
 		from := first
 		if lastTwo {
 			from = end - 2
 		}
-		if own := (spacing{times[from] - window.From + 1, times[end-1] - times[from], window.To - 1 - times[end-1], end - first}); own != before {
+		if own := (spacing{times[from] - window.From + 1, times[end-1] - times[from], window.To - 1 - times[end-1], end - first}); own != before && f.slide == nil {
 			before = own
 			like.setFactor(&s.function, own)
 			s.hasOdd = s.hasOdd || like.most < 0
 		}
 		c := &cuts[n]
 		c.step, c.first, c.last, c.times, c.over, c.most = step, int32(from), int32(end-1), like.times, like.over, like.most
-		n++
+		n, s.covered = n+1, s.covered+int64(end-from)
 	}
 	s.cuts = cuts[:n]
 }
@@ -102,28 +123,44 @@ func (c *cut) setFactor(f *WindowFunction, in spacing) {
 	}
 }
 
-// Apply gives the function of a series' windows to its points or, if those are nil, adds them to tallies by the next Flush.
-// It skips the windows that give nothing, and returns the steps that it leaves to a [Caller]: those with a sample that is not
-// finite or, except for a slope, no short decimal. What a tally gets depends on the window's own samples alone.
+// Apply gives the function of a series' windows to its points, which must be absent. If those are nil, it adds a function that
+// [WindowFunction.AddsUp] to tallies, by the next Flush. It skips the windows that give nothing, and returns in order the steps
+// that it leaves to a [Caller], such as those with a sample that is not finite. What a tally gets depends on the window's own samples alone.
 func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left []int32) {
 	s.left = append(s.left[:0], s.doubted...)
+	switch {
+	case len(s.cuts) == 0:
+	case s.function.slide == nil:
+		s.applyChanges(values, points, tallies)
+	case areOrdinary(values):
+		s.function.slide(s, values, points)
+	default:
+		s.leaveAll()
+	}
+	if len(s.doubted) < len(s.left) {
+		slices.Sort(s.left)
+	}
+	return s.left
+}
+
+// applyChanges is for the functions that add up.
+func (s *Sweep) applyChanges(values []float64, points []Point, tallies []Tally) {
 	if s.function.name == "deriv" {
 		s.applySlopes(values, points, tallies)
-		return s.left
+		return
 	}
-	s.digits = buffers.Sized(s.digits, len(values))
 	places, falls, ok := s.setDigits(values)
 	risen := s.digits
-	if falls && countsUp(s.function.name) {
+	if ok && falls && countsUp(s.function.name) {
 		risen, ok = s.withoutResets()
 	}
 	if !ok {
 		s.applyApart(values, tallies)
-		return s.left
+		return
 	}
 	if points == nil {
 		s.gather(risen, places, tallies)
-		return s.left
+		return
 	}
 	power := int64(exact.Power(places))
 	mostOver := 1 << 53 / power
@@ -132,21 +169,22 @@ func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left [
 		if change := risen[c.last] - risen[c.first]; max(change, -change) > c.most || c.over > mostOver || s.isOdd(c, s.digits[c.first], change, places) {
 			s.left = append(s.left, c.step)
 		} else {
-			points[c.step] = Exactly(0).near(exact.WholeQuotient(change*c.times, c.over*power))
+			points[c.step].setNear(exact.WholeQuotient(change*c.times, c.over*power))
 		}
 	}
-	return s.left
 }
 
 // setDigits is [exact.AllDigits]. The first few values mostly show the places of all.
 func (s *Sweep) setDigits(values []float64) (places int, falls, ok bool) {
+	s.digits = buffers.Sized(s.digits, len(values))
 	places, _, ok = exact.AllDigits(s.digits, values[:min(len(values), 8)])
 	if !ok || vector.ScaleAll(s.digits, values, exact.Power(places)) < len(values) {
-		return exact.AllDigits(s.digits, values)
+		places, _, ok = exact.AllDigits(s.digits, values)
 	}
 	least, most := vector.Bounds(s.digits)
 	fallen, _ := vector.Falls(values)
-	return places, fallen > 0 || least < 0, max(-least, most) < 1<<51
+	s.greatestDigits = max(-least, most, 1)
+	return places, fallen > 0 || least < 0, ok && s.greatestDigits < 1<<51
 }
 
 // applyApart is for a series that has digits only in some windows. A point is the same from a [Caller], but a term is not,

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -68,6 +69,10 @@ type WindowFunction struct {
 	adds bool
 	// carry, if not nil, passes on what the points have lost.
 	carry carrier
+	// slide is how a [Sweep] gives the function, unless that is a change or a slope.
+	slide slider
+	// onlySlides tells that sliding rounds less than Prometheus's code does, so a [Caller] slides through a single window too.
+	onlySlides bool
 }
 
 // doubtful is a window with doubts, while a function of it is bounded.
@@ -94,19 +99,21 @@ func WindowFunctionNamed(name string) (WindowFunction, bool) {
 const LastTime = "ts_of_last_over_time"
 
 var windowFunctions = map[string]WindowFunction{
-	"sum_over_time":     {fewest: 1, bound: (*doubtful).total, carry: carryBy(sum), adds: true},
-	"avg_over_time":     unordered(avg, carryBy(avg)).adding(),
-	"count_over_time":   {fewest: 1, bound: (*doubtful).number},
-	"present_over_time": unordered(group, nil),
-	"min_over_time":     unordered(least, carryBy(least)), "max_over_time": unordered(greatest, carryBy(greatest)),
-	"stddev_over_time": unordered(deviation, nil), "stdvar_over_time": unordered(variance, nil),
-	"quantile_over_time": {fewest: 1, bound: func(w *doubtful) Point { return quantile(w.parameter, w.points()) }},
+	"sum_over_time":      {fewest: 1, bound: (*doubtful).total, carry: carryBy(sum), adds: true, slide: slideSum(false)},
+	"avg_over_time":      {fewest: 1, bound: unordered(avg), carry: carryBy(avg), adds: true, slide: slideSum(true)},
+	"count_over_time":    {fewest: 1, bound: (*doubtful).number, slide: pickCount},
+	"present_over_time":  {fewest: 1, bound: unordered(group), slide: pickPresence},
+	"min_over_time":      {fewest: 1, bound: unordered(least), carry: carryBy(least), slide: slidePeak(-1)},
+	"max_over_time":      {fewest: 1, bound: unordered(greatest), carry: carryBy(greatest), slide: slidePeak(1)},
+	"stddev_over_time":   {fewest: 1, bound: unordered(deviation), slide: slideSpread(false), onlySlides: true},
+	"stdvar_over_time":   {fewest: 1, bound: unordered(variance), slide: slideSpread(true), onlySlides: true},
+	"quantile_over_time": {fewest: 1, bound: (*doubtful).quantile, slide: (*Sweep).slideQuantile},
 
-	"first_over_time": {fewest: 1, bound: (*doubtful).first, carry: carryBy(firstOf)},
-	"last_over_time":  {fewest: 1, bound: (*doubtful).last, carry: carryBy(lastOf)},
-	LastTime:          {fewest: 1, bound: (*doubtful).lastTime},
-	"changes":         {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", gist.Changes, 2) }, Gist: gist.Changes},
-	"resets":          {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", gist.Resets, 1) }, Gist: gist.Resets},
+	"first_over_time": {fewest: 1, bound: (*doubtful).first, carry: carryBy(firstOf), slide: pickFirst},
+	"last_over_time":  {fewest: 1, bound: (*doubtful).last, carry: carryBy(lastOf), slide: pickLast},
+	LastTime:          {fewest: 1, bound: (*doubtful).lastTime, slide: pickLastTime},
+	"changes":         {fewest: 1, bound: (*doubtful).changes, Gist: gist.Changes, slide: countSteps(true)},
+	"resets":          {fewest: 1, bound: (*doubtful).resets, Gist: gist.Resets, slide: countSteps(false)},
 
 	"delta":    {fewest: 2, bound: (*doubtful).delta, Gist: gist.Ends},
 	"increase": {fewest: 2, bound: (*doubtful).increase, Gist: gist.Counter},
@@ -114,8 +121,8 @@ var windowFunctions = map[string]WindowFunction{
 	"idelta":   {fewest: 2, bound: (*doubtful).instantDelta, Gist: gist.LastTwo, carry: carryBy(lastChangeOf)},
 	"irate":    {fewest: 2, bound: (*doubtful).instantRate, Gist: gist.LastTwo},
 
-	"deriv":          {fewest: 2, bound: func(w *doubtful) Point { return w.regression(nil, false) }, Gist: gist.Line},
-	"predict_linear": {fewest: 2, bound: func(w *doubtful) Point { return w.regression(nil, true) }},
+	"deriv":          {fewest: 2, bound: (*doubtful).slope, Gist: gist.Line},
+	"predict_linear": {fewest: 2, bound: (*doubtful).prediction, slide: (*Sweep).slidePrediction, onlySlides: true},
 }
 
 func seconds(ms int64) float64 { return float64(ms) / 1000 }
@@ -131,6 +138,8 @@ type Caller struct {
 	times     []int64
 	boxes     []box
 	doubtful  doubtful
+	sweep     Sweep
+	result    [1]Point
 }
 
 // NewCaller returns a Caller.
@@ -159,6 +168,9 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 // seconds after the window predict_linear looks. For other functions it is exactly 0.
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	r, done := w.plainChange(f)
+	if f.onlySlides {
+		r, done = c.slide(f, w, parameter)
+	}
 	if !done {
 		r = c.ownRounding(f, w, c.call(f, w, parameter), parameter)
 	}
@@ -169,6 +181,30 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 		return r.widest()
 	default:
 		return r
+	}
+}
+
+// slide gives the function of a window as a [Sweep] does, if that can.
+func (c *Caller) slide(f WindowFunction, w *Window, parameter Point) (_ Point, done bool) {
+	if len(w.Doubts) > 0 || anyLost(w.Points) {
+		return Point{}, false
+	}
+	missing, s := w.Missing+parameter.Missing, &c.sweep
+	c.setColumns(w)
+	c.result[0], parameter.Missing = Point{}, 0
+	s.Parameter = append(s.Parameter[:0], parameter)
+	length := w.To - w.From
+	s.SetTimes(f, &model.Grid{Span: model.Span{From: w.From + 1, To: w.To + 1}, Step: length, Width: length, Buckets: 1}, 0, 1, c.times, nil)
+	done = len(s.Apply(c.values, c.result[:], nil)) == 0 && c.result[0].Presence != Absent
+	c.result[0].Missing = missing
+	return c.result[0], done
+}
+
+// setColumns sets the caller's times and values to a window's exact samples.
+func (c *Caller) setColumns(w *Window) {
+	c.times, c.values = buffers.Sized(c.times, len(w.Samples)), buffers.Sized(c.values, len(w.Samples))
+	for i, s := range w.Samples {
+		c.times[i], c.values[i] = s.T, s.F
 	}
 }
 
@@ -222,10 +258,7 @@ func (w *Window) doubtful(f WindowFunction) doubtful {
 
 // roundedOnce corrects what Prometheus makes of the sum or the mean of a window's samples.
 func (c *Caller) roundedOnce(p Point, w *Window, mean bool) Point {
-	c.values = c.values[:0]
-	for _, s := range w.Samples {
-		c.values = append(c.values, s.F)
-	}
+	c.setColumns(w)
 	n := 1
 	if mean {
 		n = len(c.values)
@@ -238,14 +271,15 @@ func (c *Caller) roundedOnce(p Point, w *Window, mean bool) Point {
 	return p.At(v).Rounded(model.Rounding(side)).ofFiniteTerms(!total.IsInf(), !total.IsInf())
 }
 
-func unordered(reduce Aggregation, carry carrier) WindowFunction {
-	return WindowFunction{fewest: 1, bound: func(w *doubtful) Point { return reduce(w.points()) }, carry: carry}
+func unordered(reduce Aggregation) func(*doubtful) Point {
+	return func(w *doubtful) Point { return reduce(w.points()) }
 }
 
-func (f WindowFunction) adding() WindowFunction {
-	f.adds = true
-	return f
-}
+func (w *doubtful) quantile() Point   { return quantile(w.parameter, w.points()) }
+func (w *doubtful) changes() Point    { return w.steps("changes", gist.Changes, 2) }
+func (w *doubtful) resets() Point     { return w.steps("resets", gist.Resets, 1) }
+func (w *doubtful) slope() Point      { return w.regression(nil, false) }
+func (w *doubtful) prediction() Point { return w.regression(nil, true) }
 
 // mostSpelled bounds the memory for a hole's slots, which are very many if its source's period is fine.
 const mostSpelled = 1 << 10
