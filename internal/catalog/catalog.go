@@ -45,6 +45,7 @@ type Catalog struct {
 	spools        map[string]string       // the first of each site; see spools.go
 	summed        map[uint32]*wire.Summed // by metric; see [Catalog.noteSummed]
 	hasTargets    bool                    // or has had some
+	own           OwnNotes
 	naming        uint64
 
 	corrected       *correctedIndex // nil if there are no slices

@@ -35,6 +35,7 @@ type Change struct {
 	Spools        []wire.SiteSpool // added
 	FirstDeclared int64            // 0: unchanged
 	Retentions    *Retentions      // nil: unchanged
+	Own           *OwnNotes        // likewise
 }
 
 // SlicePlan is a slice without its machines.
@@ -60,6 +61,9 @@ func (s *Catalog) Whole() *Change {
 	if len(s.retentions) > 0 {
 		c.Retentions = new(s.retentions)
 	}
+	if len(s.own.Notes) > 0 || s.own.From != 0 {
+		c.Own = new(s.own)
+	}
 	for _, slice := range s.slices {
 		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard, slice.Region})
 		c.Machines = append(c.Machines, slice.Machines...)
@@ -76,6 +80,9 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 	}
 	if c.Retentions != nil {
 		next.retentions = *c.Retentions
+	}
+	if c.Own != nil {
+		next.own = *c.Own
 	}
 	next.recovery, next.waiting = cmp.Or(c.Recovery, s.recovery), cmp.Or(c.Waiting, s.waiting)
 	next.ancestors = append(slices.Clip(s.ancestors), c.Ancestors...)

@@ -10,7 +10,7 @@ import (
 // SwitchOn returns what changes when the cluster's features are raised at some time.
 func (s *Catalog) SwitchOn(features placement.Features, now int64) *Change {
 	crosses := func(set placement.Features) bool { return s.cluster.Features < set && features >= set }
-	return s.migrate(now, func(e *entry) {
+	c := s.migrate(now, func(e *entry) {
 		if crosses(placement.CheckedFeatures) {
 			e.findFormerHolds()
 		}
@@ -21,6 +21,10 @@ func (s *Catalog) SwitchOn(features placement.Features, now int64) *Change {
 			e.splitStoredVoids()
 		}
 	})
+	if crosses(placement.DatedFeatures) && s.hasTargets { // the hour is for nodes that learn of it late
+		c.Own = &OwnNotes{From: now + MaxAhead.Milliseconds() + model.Hour}
+	}
+	return c
 }
 
 // migrate returns the change that edits each machine that has a later term or a shortened hold.

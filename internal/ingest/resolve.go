@@ -40,6 +40,8 @@ type resolvedWrite struct {
 	undoubted map[string]map[string][]wire.Span
 	// breaches has the limits that must be noted as broken before its scrapes are saved, by target and metric.
 	breaches map[model.SourceID]map[string]scrape.Breach
+	// ownNotes must be made before its scrapes are saved too.
+	ownNotes map[catalog.OwnNote]bool
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"strings"
 
@@ -34,6 +35,8 @@ type checkedList struct {
 	limited []limitedFamily
 	// hasFailures says that it has samples of [scrape.FailedMetric].
 	hasFailures bool
+	// ownNotes are the notes that its series need.
+	ownNotes []catalog.OwnNote
 }
 
 type limitedFamily struct {
@@ -106,6 +109,9 @@ func (r *resolver) takesScrapes(i int, source catalog.Source, f *model.Fact) boo
 		if list.hasFailures && source.Target.Breach(scrape.FailedMetric) == 0 {
 			r.noteBreach(source, scrape.FailedMetric, scrape.FailedBreach)
 		}
+		if j == 0 || s.List != f.Scrapes[j-1].List {
+			r.needOwnNotes(list.ownNotes)
+		}
 		for _, family := range list.limited {
 			if breach := family.limits.BrokenBy(s.Values[family.From:family.To]); breach != 0 {
 				r.noteBreach(source, family.Metric, breach)
@@ -134,6 +140,9 @@ func (r *resolver) takesList(i int, source catalog.Source, list scrape.List, out
 			return r.doubt(i, wire.CodeUnknownSource, "the target's profile in term %d does not allow the metric %q: "+
 				"leave it out, or begin a term with a profile that does", source.Machine.Term(), family.Metric)
 		}
+		if len(out.ownNotes) <= catalog.MostOwnNotes {
+			out.ownNotes = appendOwnNotes(out.ownNotes, series[family.From:family.To])
+		}
 		if holding := limits.Without(source.Target.Breach(family.Metric)); holding != scrape.Unlimited {
 			family.Metric = strings.Clone(family.Metric)
 			out.limited = append(out.limited, limitedFamily{family, holding})
@@ -158,6 +167,39 @@ func (r *resolver) takesFailures(i int, series []scrape.Series) bool {
 	}
 	err := scrape.CheckFailures(series)
 	return err == nil || r.refuse(i, wire.CodeInvalid, "%v", err)
+}
+
+// appendOwnNotes appends the notes that the series of one metric need.
+func appendOwnNotes(notes []catalog.OwnNote, family []scrape.Series) []catalog.OwnNote {
+	for _, label := range [...]string{catalog.MachineLabel, catalog.SiteLabel} {
+		has := func(s scrape.Series) bool { return strings.Contains(string(s), label) && s.Label(label) != "" }
+		if slices.ContainsFunc(family, has) {
+			notes = append(notes, catalog.OwnNote{Label: label, Metric: strings.Clone(family[0].Metric())})
+		}
+	}
+	return notes
+}
+
+func (b *resolvedWrite) needOwnNotes(notes []catalog.OwnNote) {
+	for _, note := range notes {
+		if !b.snapshot.LacksOwnNote(note) {
+			continue
+		}
+		if b.ownNotes == nil {
+			b.ownNotes = map[catalog.OwnNote]bool{}
+		}
+		b.ownNotes[note] = true
+	}
+}
+
+// noteOwn has the inventory make the notes that a write needs.
+func (s *Service) noteOwn(ctx context.Context, b *resolvedWrite) error {
+	notes := slices.Collect(maps.Keys(b.ownNotes))
+	if err := s.inventory.NoteOwn(ctx, notes[:min(len(notes), catalog.MostOwnNotes+1)]); err != nil {
+		return wire.Unavailablef("a scrape is the first with its own %s in %s, and the inventory cannot note that (%v): send the request again",
+			notes[0].Label, notes[0].Metric, err)
+	}
+	return nil
 }
 
 func (b *resolvedWrite) noteBreach(source catalog.Source, metric string, breach scrape.Breach) {

@@ -46,6 +46,7 @@ type storedChange struct {
 	Parent         uint64
 	Spools         []storedSpool
 	Retentions     *storedRetentions
+	Own            *storedOwnNotes
 }
 
 // storedRetentions is a struct so that an empty list differs from none.
@@ -62,6 +63,21 @@ func storeRetentions(all catalog.Retentions) storedRetentions {
 
 func (s storedRetentions) load() catalog.Retentions {
 	return each(s.List, func(r storedRetention) catalog.Retention { return catalog.Retention(r) })
+}
+
+type storedOwnNotes struct {
+	Notes []storedOwnNote
+	From  int64
+}
+
+type storedOwnNote struct{ Label, Metric string }
+
+func storeOwnNotes(own catalog.OwnNotes) storedOwnNotes {
+	return storedOwnNotes{each(own.Notes, func(n catalog.OwnNote) storedOwnNote { return storedOwnNote(n) }), own.From}
+}
+
+func (s storedOwnNotes) load() catalog.OwnNotes {
+	return catalog.OwnNotes{Notes: each(s.Notes, func(n storedOwnNote) catalog.OwnNote { return catalog.OwnNote(n) }), From: s.From}
 }
 
 type storedSpool struct{ Site, ID string }
@@ -83,7 +99,7 @@ func storeChange(c *Change) *storedRecord {
 		Branches:  each(c.Branches, func(b Branch) storedBranch { return storedBranch(b) }),
 		Decisions: each(c.Decisions, func(d Decision) storedDecision { return storedDecision(d) }),
 	}}
-	r.Change.Retentions = optional(c.Retentions, storeRetentions)
+	r.Change.Retentions, r.Change.Own = optional(c.Retentions, storeRetentions), optional(c.Own, storeOwnNotes)
 	if c.Intent != nil {
 		r.Change.Intent, r.Announced = &storedIntent{Metrics: c.Intent.Metrics}, storeMachines(c.Intent.Machines)
 	}
@@ -110,7 +126,7 @@ func (p *storedRecord) load() (_ *Change, err error) {
 			Spare:    each(s.Spare, func(s storedSpare) catalog.SpareIDs { return catalog.SpareIDs(s) }),
 		},
 	}
-	c.Retentions = optional(s.Retentions, storedRetentions.load)
+	c.Retentions, c.Own = optional(s.Retentions, storedRetentions.load), optional(s.Own, storedOwnNotes.load)
 	if s.Intent != nil {
 		c.Intent = &catalog.Intent{Metrics: s.Intent.Metrics}
 		if c.Intent.Machines, err = p.Announced.load(); err != nil {

@@ -97,12 +97,16 @@ func (e *Service) hasExported(ctx context.Context, snapshot *inventory.Snapshot,
 // CheckUnambiguous refuses an expression that could mean Lacuna's site or machine, or the series' own. It is given a selector whose
 // overruled matchers have been replaced, and whether its series are grouped by the label.
 func (e *Service) CheckUnambiguous(ctx context.Context, c SeriesChoice, label string, grouped bool) (err error) {
+	isNamed := func(m *catalog.Matcher) bool { return m.Name == label && m.Value != "" && !m.TakesAnyValue() }
+	if !grouped && !slices.ContainsFunc(c.Matchers, isNamed) || e.isKnownToLackOwn(ctx, c, label) {
+		return nil
+	}
 	var ambiguous bool
 	if grouped {
 		ambiguous, err = e.mayGroupByOwn(ctx, c, label)
 	}
 	for i, m := range c.Matchers {
-		if err == nil && !ambiguous && m.Name == label && m.Value != "" && !m.TakesAnyValue() {
+		if err == nil && !ambiguous && isNamed(m) {
 			ambiguous, err = e.mayMeanOwn(ctx, c, i)
 		}
 	}
@@ -112,6 +116,19 @@ func (e *Service) CheckUnambiguous(ctx context.Context, c SeriesChoice, label st
 	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid,
 		`series of %.100s have a label %s of their own, which is answered as %s%[2]s where it differs from Lacuna's: `+
 			`write that in its place, or add the matcher %[3]s%[2]s=~".*" to go by Lacuna's`, c.Names, label, catalog.Exported)
+}
+
+// isKnownToLackOwn tells whether the node's inventory shows that no series of the metrics has its own site, or machine. That may be
+// out of date, so the caller must ask again if its questions bring another version.
+func (e *Service) isKnownToLackOwn(ctx context.Context, c SeriesChoice, label string) bool {
+	snapshot := e.Inventory.Current().Counted()
+	from := snapshot.OwnNotedFrom(label, c.Names)
+	if from == 0 || from > c.Span.From {
+		return from == 0
+	}
+	c.Matchers = nil
+	_, span, err := e.targetsInService(ctx, snapshot, c)
+	return err == nil && from <= span.From
 }
 
 // mayGroupByOwn tells whether a grouping could mean the series' own label. It could not if only some series have that, and none of

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -45,7 +46,8 @@ type request struct {
 	// SetBackdating is the new span, in milliseconds.
 	SetBackdating *int64 `json:",omitempty"`
 	// EndSeries names the series of receipts that is to be void.
-	EndSeries *string `json:",omitempty"`
+	EndSeries *string           `json:",omitempty"`
+	NoteOwn   []catalog.OwnNote `json:",omitempty"`
 
 	// Refit is a declaration with [wire.Restore.Refit].
 	Refit *wire.Declaration `json:",omitempty"`
@@ -264,6 +266,8 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		s, err = l.reset(r)
 	case r.EndUpgrade != nil:
 		s, err = l.endUpgrade(r)
+	case r.NoteOwn != nil:
+		s, err = l.edit(r.planOwnNotes)
 	case r.Refit != nil:
 		s, err = l.refit(r)
 	case r.Pardon != nil:
