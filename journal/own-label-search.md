@@ -30,4 +30,15 @@ These are milliseconds in `BenchmarkExpressionsOfSeries`, with 1,000 targets on 
 
 The sieve itself is an eighth of the last column. Most of the rest is the planning of a question over all targets.
 
-A question that matches on `site` or `machine` needs every shard with a target that may have its metric. That was so for some shards before.
+## The note, after all
+
+The search was right, and still too dear. A panel of one site asked two more questions for each selector, one of them of every shard. That was over half of a small panel's cost with three nodes, and it would grow with the cluster.
+It also made a site's panels depend on all shards.
+
+So the inventory's note was built too, in front of the search. It is for the cluster and not for a target: a note for each target would have cost a round of Raft for every new node exporter, and would have expired with its target.
+A metric without a note is not searched. The switch to the new features records the time up to which an earlier release can have saved series, and ranges that begin before that are searched as ever.
+
+A note raises the inventory's version, and an expression is planned again if its questions bring another version. So a node that had not heard of the note still refuses.
+`/v1/query` is not planned again, so its search for a value that no machine has does not use the notes.
+
+The first write of such a metric needs the inventory's leader, as a broken limit does. [The gain](selecting-series.md) is listed with the others.
