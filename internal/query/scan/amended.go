@@ -72,8 +72,6 @@ func (l *holeList) touching(window model.Span) []model.Hole {
 	return (*l)[:sort.Search(len(*l), func(i int) bool { return (*l)[i].From >= window.To })]
 }
 
-func (s *source) holesIn(window model.Span) holeList { return s.Holes(nil, window) }
-
 // learn adds open source i to what is known of a window, given the holes that touch it and all its stored readings.
 func (f *snapshot) learn(
 	k *known, i int, window model.Span, holes []model.Hole, stored readings, stat tile.Stat,
@@ -108,13 +106,14 @@ func (f *snapshot) foldStanding(i int, window model.Span, stat tile.Stat) (stand
 	return standing, nil
 }
 
-// addAmended is [folder.addHoled] for all the buckets of an amended source.
-func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error {
+// addAmended is [folder.addHoled] for an amended source.
+func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets, first, end int) error {
 	s, g := &f.sources[index], &f.grid
-	f.irregular[0].Flip(column)
-	f.irregular[g.Buckets].Flip(column)
-	list := s.holesIn(g.Span)
-	for i := 0; i < g.Buckets && len(list) > 0; i++ {
+	f.irregular[first].Flip(column)
+	f.irregular[end].Flip(column)
+	f.listed = s.Holes(f.listed[:0], g.Span)
+	list := holeList(f.listed)
+	for i := first; i < end && len(list) > 0; i++ {
 		window, at := g.Bucket(i), i*b.Stride+column
 		holes := list.touching(window)
 		if len(holes) == 0 {

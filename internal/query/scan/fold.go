@@ -27,6 +27,8 @@ type folder struct {
 	stored   [tile.MaxColumns]float64
 	touched  model.Sieve
 	silences silences
+	seams    seams
+	listed   []model.Hole
 	// holed has, for each bucket, the sources of the batch that were added by their holes. Irregular has those that are
 	// regular in just one of that bucket and the one before.
 	holed, irregular []tile.Set
@@ -73,6 +75,7 @@ func (f *folder) fold(g model.Grid, first int, rows []uint8, r model.Reduction, 
 			f.panes.reset(&block)
 		}
 		f.silences.reset()
+		f.seams.reset()
 		for i, to := first, 0; i < first+len(rows); i = to {
 			to = f.reader.Batch(i, first+len(rows), batchSize(&g))
 			if err := f.foldBatch(i, rows[i-first:to-first]); err != nil {
@@ -80,6 +83,7 @@ func (f *folder) fold(g model.Grid, first int, rows []uint8, r model.Reduction, 
 			}
 		}
 		f.addSilences()
+		f.addSeams()
 	}
 	return nil
 }
@@ -90,7 +94,7 @@ func (f *folder) cell(row uint8, bucket int) *model.Cell {
 }
 
 func (f *folder) foldBatch(first int, rows []uint8) error {
-	if f.allSilent(f.sources[first:first+len(rows)], rows) {
+	if f.seams.terms == nil && f.allSilent(f.sources[first:first+len(rows)], rows) {
 		return nil
 	}
 	if err := f.reader.Fold(&f.table, first, first+len(rows), f.panes.edges, stats[f.Over]); err != nil {

@@ -47,8 +47,8 @@ type task struct {
 	// if each source is one of its own.
 	groups []*group
 	rows   []uint8
-	// machines is set if several sources are terms of one machine. It numbers each source's; see terms.go.
-	machines []uint8
+	// machines is set if several sources are terms of one machine. It has each source's place among those; see terms.go.
+	machines []joinedTerm
 }
 
 // taskSize returns the number of sources in a task.

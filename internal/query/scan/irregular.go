@@ -9,19 +9,27 @@ import (
 // out among the buckets, and it is added by itself to those that they touch.
 
 // addIrregular does that for the source with some index, and notes the buckets in which it is not regular.
-func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets) error {
+func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets) (err error) {
 	s, g := &f.sources[index], &f.grid
+	ownFirst, ownEnd := 0, g.Buckets
+	if f.seams.terms != nil {
+		ownFirst, ownEnd, err = f.takeSeams(index, column, row, b)
+		if err != nil || ownFirst == ownEnd {
+			return err
+		}
+	}
 	if !s.Plain() {
-		return f.addAmended(index, column, row, b)
+		return f.addAmended(index, column, row, b, ownFirst, ownEnd)
 	}
 	if s.Period != f.table.Period || f.table.Unslotted.Has(column) {
-		f.addHoled(index, column, row, b, 0, g.Buckets)
+		f.addHoled(index, column, row, b, ownFirst, ownEnd)
 		return nil
 	}
 	f.spans = s.Timeline.Irregular(f.spans[:0], s.life(), g.Span)
 	first, end := 0, 0
 	for _, span := range f.spans {
 		from, to := g.Overlapping(span)
+		from, to = max(from, ownFirst), min(to, ownEnd)
 		if from >= to {
 			continue
 		}

@@ -185,9 +185,7 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	}
 	defer w.close()
 	w.lanes.bare, w.counting = !s.CellsOnly, !s.CellsOnly && s.Partitions()
-	if t.machines != nil {
-		return s.foldTerms(ctx, t, w)
-	}
+	w.seams.terms = t.machines
 	var err error
 	if len(t.groups) > 0 {
 		err = s.foldGroups(ctx, w, t.groups, 0, t.rows)
