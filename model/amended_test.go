@@ -99,3 +99,24 @@ func TestUnionJoinsTheNearestSpans(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestTailsAloneCountAsTheyDoBesideARetraction(t *testing.T) {
+	const period = 5
+	rng := rand.New(rand.NewPCG(3, 4))
+	for range 20_000 {
+		var holes []Hole
+		for at := rng.Int64N(9) * period; at < 300; at += rng.Int64N(9) * period {
+			holes = append(holes, Hole{From: at, To: at + (1+rng.Int64N(12))*period})
+			at = holes[len(holes)-1].To
+		}
+		from := rng.Int64N(300)
+		window, plain := Span{from, from + 1 + rng.Int64N(200)}, Amendments{Interval: rng.Int64N(8) * period}
+		retracted := Amendments{Interval: plain.Interval, Retracted: []Span{{1000, 1005}}}
+		var got, want Bucket
+		plain.AddAbsent(&got, holes, period, window)
+		retracted.AddAbsent(&want, holes, period, window)
+		if got != want || plain.Counts(holes, period, window) != retracted.Counts(holes, period, window) {
+			t.Fatalf("%v in %v, by an interval of %d: got %+v, want %+v", holes, window, plain.Interval, got, want)
+		}
+	}
+}

@@ -73,6 +73,17 @@ type Bucket struct {
 	scales                     [4]int // shifts for means, and otherwise places
 	high, low                  [4]int64
 	unfit                      uint8
+	// isCut tells that the kernel took the last lanes, and so that the scales matter.
+	isCut bool
+}
+
+// Absence is what a lane with readings lacks, where the slots do not tell.
+type Absence struct {
+	Lane int32
+	// AtLimit tells, for OfPick, whether the lower bound is the lane's limit, and whether the upper bound is.
+	AtLimit [2]bool
+	// From Fewest to Most readings are absent.
+	Fewest, Most float64
 }
 
 // Begin prepares for some buckets. Unless they are picked, values and limits are whole numbers of units of some decimal place, and
@@ -129,25 +140,39 @@ func (h *Bucket) Take(first, end int) (hasSum, hasRest bool) {
 	}
 	_, _, _ = h.Pages[first:end][0], h.Values[end*Lanes-1], h.Counts[end*Lanes-1]
 	bucketKernel(h, first, end)
+	h.isCut = true
 	return h.unfit>>Complete == 0, true
 }
 
 func (h *Bucket) takeEach(first, end int) {
-	h.Readings, h.unfit, h.holed = quad{}, math.MaxUint8, 0
+	h.Clear()
 	for page := first; page < end; page++ {
-		for lanes := h.Pages[page].Holed; lanes != 0; h.holed, lanes = h.holed+1, lanes&(lanes-1) {
-			h.room[h.holed] = h.figures(page*Lanes+bits.TrailingZeros64(lanes), h.by)
+		for lanes := h.Pages[page].Holed; lanes != 0; lanes &= lanes - 1 {
+			h.TakeLane(new(h.absence(page*Lanes + bits.TrailingZeros64(lanes))))
 		}
-	}
-	for which := 0; which < Complete && h.holed != 0; which++ {
-		h.Least[which], h.Greatest[which] = Extremes(h.terms(which))
 	}
 }
 
-func (h *Bucket) figures(i int, by Bounding) quad {
+// Clear prepares for [Bucket.TakeLane], in place of [Bucket.Take].
+func (h *Bucket) Clear() {
+	h.Readings, h.unfit, h.holed, h.isCut = quad{}, math.MaxUint8, 0, false
+	for which := range Complete {
+		h.Least[which], h.Greatest[which] = math.Inf(1), math.Inf(-1)
+	}
+}
+
+// absence returns what the slots say of a lane.
+func (h *Bucket) absence(i int) Absence {
 	p, lane := &h.Pages[i/Lanes], i%Lanes
 	among := func(sets [2]uint64) float64 { return float64(sets[0]>>lane&1 + sets[1]>>lane&1) }
-	v, count, all, low, high := h.Values[i], h.Counts[i], h.Slots-among(p.Outside), h.Limits[i][Lower], h.Limits[i][Upper]
+	most := h.Slots - among(p.Outside) - h.Counts[i]
+	return Absence{int32(i), [2]bool{p.AtLimit[0]>>lane&1 != 0, p.AtLimit[1]>>lane&1 != 0}, max(most-among(p.Doubtful), 0), most}
+}
+
+// TakeLane adds a lane with readings both stored and missing to the results.
+func (h *Bucket) TakeLane(a *Absence) {
+	v, count, low, high := h.Values[a.Lane], h.Counts[a.Lane], h.Limits[a.Lane][Lower], h.Limits[a.Lane][Upper]
+	all, figures := count+a.Most, &h.room[h.holed]
 	h.Readings[Observed] += count
 	h.Readings[Lower] += all
 	h.Readings[Upper] += all
@@ -157,15 +182,18 @@ func (h *Bucket) figures(i int, by Bounding) quad {
 		}
 		return b
 	}
-	switch most := all - count; by {
+	switch h.by {
 	case OfMean:
-		return quad{v / (count * h.power), (v + most*low) / (all * h.power), (v + most*high) / (all * h.power)}
+		figures[Observed], figures[Lower], figures[Upper] = v/(count*h.power), (v+a.Most*low)/(all*h.power), (v+a.Most*high)/(all*h.power)
 	case OfSum:
-		fewest := max(most-among(p.Doubtful), 0)
-		return quad{v, v + choose(low < 0, most, fewest)*low, v + choose(high > 0, most, fewest)*high}
+		figures[Observed], figures[Lower], figures[Upper] = v, v+choose(low < 0, a.Most, a.Fewest)*low, v+choose(high > 0, a.Most, a.Fewest)*high
 	default:
-		return quad{v, choose(p.AtLimit[0]>>lane&1 != 0, low, v), choose(p.AtLimit[1]>>lane&1 != 0, high, v)}
+		figures[Observed], figures[Lower], figures[Upper] = v, choose(a.AtLimit[0], low, v), choose(a.AtLimit[1], high, v)
 	}
+	for which, figure := range figures[:Complete] {
+		h.Least[which], h.Greatest[which] = choose(figure < h.Least[which], figure, h.Least[which]), choose(figure > h.Greatest[which], figure, h.Greatest[which])
+	}
+	h.holed++
 }
 
 func (h *Bucket) terms(which int) []float64 {
@@ -196,7 +224,9 @@ func (h *Bucket) unfitTotal(which int) exact.Sum {
 		return exact.Binary(h.Greatest[which])
 	}
 	terms := h.terms(which)
-	h.suit(which, terms)
+	if h.isCut {
+		h.suit(which, terms)
+	}
 	switch h.by {
 	case OfMean:
 		return TotalBinary(terms)

@@ -41,7 +41,7 @@ func TestBucketsAddUpTheirLanesExactly(t *testing.T) {
 				}
 				hasComplete, _ := h.Take(first, end)
 				twin, d, rounded := *h, new(Digest), false
-				twin.Readings = quad{}
+				twin.Clear()
 				var terms [4][]float64
 				for page := first; page < end; page++ {
 					p, at := &h.Pages[page], page*Lanes
@@ -49,7 +49,8 @@ func TestBucketsAddUpTheirLanesExactly(t *testing.T) {
 					twin.Readings[Complete], rounded = twin.Readings[Complete]+d.Count, rounded || d.Inexact
 					for lane := range Lanes {
 						if p.Holed>>lane&1 != 0 {
-							for which, term := range new(twin.figures(at+lane, by))[:Complete] {
+							twin.TakeLane(new(twin.absence(at + lane)))
+							for which, term := range twin.room[twin.holed-1][:Complete] {
 								terms[which] = append(terms[which], term)
 							}
 						} else if p.Complete>>lane&1 != 0 {

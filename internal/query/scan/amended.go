@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"sort"
-
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -66,10 +64,11 @@ func (l *holeList) touching(window model.Span) []model.Hole {
 	for len(*l) > 0 && (*l)[0].To <= window.From {
 		*l = (*l)[1:]
 	}
-	if len(*l) == 0 || (*l)[0].From >= window.To {
-		return nil
+	n := 0
+	for n < len(*l) && (*l)[n].From < window.To {
+		n++
 	}
-	return (*l)[:sort.Search(len(*l), func(i int) bool { return (*l)[i].From >= window.To })]
+	return (*l)[:n]
 }
 
 // learn adds open source i to what is known of a window, given the holes that touch it and all its stored readings.
@@ -111,20 +110,37 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets, first
 	s, g := &f.sources[index], &f.grid
 	f.irregular[first].Flip(column)
 	f.irregular[end].Flip(column)
-	f.listed = s.Holes(f.listed[:0], g.Span)
-	list := holeList(f.listed)
-	for i := first; i < end && len(list) > 0; i++ {
-		window, at := g.Bucket(i), i*b.Stride+column
+	f.holes = s.Holes(f.holes[:0], g.Span)
+	if f.counting && g.Span == f.span {
+		s.counts, s.counted, s.recounted = s.Absent(f.holes, f.span), true, true
+	}
+	list, allStand := holeList(f.holes), s.AllStandIn(g.Span)
+	for i := first; len(list) > 0; i++ {
+		if list[0].From >= g.Bucket(i).To {
+			i = g.FirstAfter(list[0].From)
+		}
+		if i >= end {
+			break
+		}
+		window := g.Bucket(i)
 		holes := list.touching(window)
-		if len(holes) == 0 {
-			continue
-		}
 		var k known
-		if err := f.learn(&k, index, window, holes, storedAt(b, at), stats[f.Over]); err != nil {
-			return err
+		switch {
+		case len(holes) == 0:
+		case allStand:
+			s.AddAbsent(&k.absent, holes, window)
+			f.addAbsent(column, row, b, i, &k.absent, holes[len(holes)-1].From)
+		default:
+			err := f.learn(&k, index, window, holes, storedAt(b, i*b.Stride+column), stats[f.Over])
+			if err != nil {
+				return err
+			}
+			f.Add(f.cell(row, i), new(k.bucket()), s.limits)
+			f.holed[i].Flip(column)
 		}
-		f.Add(f.cell(row, i), new(k.bucket()), s.limits)
-		f.holed[i].Flip(column)
+		if len(holes) > 0 && g.Partitions() && holes[len(holes)-1].To <= window.To {
+			list = list[len(holes):]
+		}
 	}
 	return nil
 }
@@ -133,7 +149,7 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets, first
 func (s *scan) recountAmended(w *worker) {
 	for i := range w.sources {
 		src := &w.sources[i]
-		if s.Level || src.Plain() {
+		if s.Level || src.Plain() || src.recounted {
 			continue
 		}
 		w.holes = src.Holes(w.holes[:0], s.Span)

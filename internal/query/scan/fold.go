@@ -28,13 +28,15 @@ type folder struct {
 	touched  model.Sieve
 	silences silences
 	seams    seams
-	listed   []model.Hole
+	holes    []model.Hole
 	// holed has, for each bucket, the sources of the batch that were added by their holes. Irregular has those that are
 	// regular in just one of that bucket and the one before.
 	holed, irregular []tile.Set
-	spans            []model.Span
-	lanes            bucketLanes
-	members          []rowSources
+	// listed has, for each bucket, those of the holed sources whose figures are still to be added.
+	listed  [][]irregularLane
+	spans   []model.Span
+	lanes   bucketLanes
+	members []rowSources
 }
 
 // rowSources has the sources of a batch that belong to a row. They lie in the pages from first to end-1.
@@ -110,6 +112,7 @@ func (f *folder) addColumns(b *tile.Buckets, first int, rows []uint8) error {
 	clear(f.holed)
 	clear(f.irregular)
 	clear(stored)
+	f.clearListed()
 	f.members = f.members[:0]
 	l := &f.lanes
 	l.begin(b, sources, f.Over, f.table.Period, f.grid.Width)
@@ -140,6 +143,7 @@ func (f *folder) addColumns(b *tile.Buckets, first int, rows []uint8) error {
 			m := &f.members[k]
 			l.addTo(f.cell(m.row, i), f.Reduction, m, &f.holed[i])
 		}
+		f.addListed(i)
 	}
 	for column, n := range stored {
 		sources[column].stored += int64(n)

@@ -67,15 +67,49 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 
 	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
 	for _, i := range t.Touched {
-		h, at := &t.Hidden[i], int(i)*b.Stride+column
-		if bucket.Stored = int64(b.Count[at]); bucket.Stored > 0 {
-			bucket.Value = b.Figure(at)
-		}
+		h := &t.Hidden[i]
 		bucket.AtLeast, bucket.Missing, bucket.InTail = h.AtLeast, h.AtLeast+h.Doubtful, h.InTail
-		bucket.OpenEnd = f.Over == model.OverLast && h.LastFrom > b.Time[at]
-		f.lanes.moveTo(int(i) * b.Stride)
-		f.lanes.addOne(f.cell(row, int(i)), f.Reduction, column, &bucket)
-		f.holed[i].Flip(column)
+		f.addAbsent(column, row, b, int(i), &bucket, h.LastFrom)
+	}
+}
+
+// addAbsent adds a column to bucket i, given what is absent there and where the last hole begins. All its readings stand.
+func (f *folder) addAbsent(column int, row uint8, b *tile.Buckets, i int, absent *model.Bucket, lastHole int64) {
+	at := i*b.Stride + column
+	f.holed[i].Flip(column)
+	absent.Stored, absent.OpenEnd = int64(b.Count[at]), f.Over == model.OverLast && lastHole > b.Time[at]
+	if absent.Stored == 0 || absent.Missing == 0 || !f.lanes.mayList(column) {
+		if absent.Stored > 0 {
+			absent.Value = b.Figure(at)
+		}
+		f.Add(f.cell(row, i), absent, f.lanes.sources[column].limits)
+		return
+	}
+	f.listed[i] = append(f.listed[i], irregularLane{})
+	l := &f.listed[i][len(f.listed[i])-1]
+	l.Lane, l.Fewest, l.Most = int32(column), float64(absent.AtLeast), float64(absent.Missing+absent.Uncounted)
+	l.AtLimit = [2]bool{f.Over == model.OverMin || absent.OpenEnd, f.Over == model.OverMax || absent.OpenEnd}
+	l.row, l.uncounted, l.inTail = row, absent.Uncounted, absent.InTail
+}
+
+func (f *folder) clearListed() {
+	for len(f.listed) < f.grid.Buckets {
+		f.listed = append(f.listed, nil)
+	}
+	for i := range f.grid.Buckets {
+		f.listed[i] = f.listed[i][:0]
+	}
+}
+
+// addListed adds what addAbsent has left for bucket i, at which the lanes are.
+func (f *folder) addListed(i int) {
+	for lanes := f.listed[i]; len(lanes) > 0; {
+		n := 1
+		for n < len(lanes) && lanes[n].row == lanes[0].row {
+			n++
+		}
+		f.lanes.addListed(f.cell(lanes[0].row, i), f.Across, lanes[:n])
+		lanes = lanes[n:]
 	}
 }
 

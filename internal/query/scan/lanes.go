@@ -214,18 +214,27 @@ func (b *bucketLanes) addEach(c *model.Cell, r model.Reduction, p *pageLanes, la
 	}
 }
 
-// addOne is [model.Reduction.Add] for a lane that need not be regular. The bucket must be cut afresh after it.
-func (b *bucketLanes) addOne(c *model.Cell, r model.Reduction, column int, bucket *model.Bucket) {
-	page, lane := column/tile.Lanes, uint64(1)<<(column%tile.Lanes)
-	p := &b.pages[page]
-	if !b.inFloats || b.by != vector.OfMean || bucket.Stored == 0 || bucket.Missing == 0 || p.odd&lane != 0 || b.sources[column].Period != b.period {
-		r.Add(c, bucket, b.sources[column].limits)
-		return
+// irregularLane is what a lane with readings lacks in a bucket in which it need not be regular.
+type irregularLane struct {
+	vector.Absence
+	row uint8
+	// uncounted and inTail are as in [model.Bucket].
+	uncounted, inTail int64
+}
+
+// mayList tells whether floats can add the buckets of a lane that have readings both stored and missing.
+func (b *bucketLanes) mayList(column int) bool {
+	return b.inFloats && bit(b.pages[column/tile.Lanes].odd, column) == 0 && b.sources[column].Period == b.period
+}
+
+// addListed adds some lanes of one row to its cell.
+func (b *bucketLanes) addListed(c *model.Cell, across model.Across, lanes []irregularLane) {
+	b.sums.Clear()
+	for i := range lanes {
+		b.sums.TakeLane(&lanes[i].Absence)
+		c.Missing, c.InTail = c.Missing-lanes[i].uncounted, c.InTail+lanes[i].inTail
 	}
-	p.Complete, p.Holed, p.Outside, b.sums.Slots = 0, lane, [2]uint64{}, float64(bucket.Stored+bucket.Missing)
-	b.sums.Take(page, page+1)
-	b.addHoled(c, r.Across, 1)
-	c.InTail += bucket.InTail
+	b.addHoled(c, across, int32(len(lanes)))
 }
 
 // addInFloats is addEach for so many lanes that have readings, and none or some missing. It follows [model.Over.Bounds].

@@ -17,7 +17,8 @@ import (
 func TestLanesAddUpAsSourcesDo(t *testing.T) {
 	const period = 10
 	rng := rand.New(rand.NewPCG(1, 2))
-	var b bucketLanes
+	var f folder
+	b := &f.lanes
 	stream := &catalog.Stream{Period: period}
 	for range 10_000 {
 		r := model.Reduction{Over: facttest.Overs[rng.IntN(len(facttest.Overs))],
@@ -58,15 +59,23 @@ func TestLanesAddUpAsSourcesDo(t *testing.T) {
 		}
 		b.begin(&table, sources, r.Over, period, 6*period)
 		b.moveTo(0)
-		var got, want model.Cell
-		column := rng.IntN(len(sources))
-		one := model.Bucket{Stored: int64(table.Count[column]), Missing: rng.Int64N(4)}
-		one.InTail = rng.Int64N(one.Missing + 1)
-		if one.Stored > 0 {
-			one.Value = table.Figure(column)
+		var want model.Cell
+		cells := make([]model.Cell, 1)
+		f.Reduction, f.target, f.buckets, f.grid.Buckets, f.holed = r, cells, 1, 1, make([]tile.Set, 1)
+		f.clearListed()
+		for _, column := range rng.Perm(len(sources))[:min(1+rng.IntN(4), len(sources))] {
+			one, lastHole := model.Bucket{Missing: rng.Int64N(4)}, rng.Int64N(12*period)
+			one.InTail, one.Uncounted = rng.Int64N(one.Missing+1), rng.Int64N(one.Missing+1)
+			one.AtLeast = rng.Int64N(one.Missing - one.InTail + 1)
+			f.addAbsent(column, 0, &table, 0, new(one), lastHole)
+			one.Stored, one.OpenEnd = int64(table.Count[column]), r.Over == model.OverLast && lastHole > table.Time[column]
+			if one.Stored > 0 {
+				one.Value = table.Figure(column)
+			}
+			r.Add(&want, &one, sources[column].limits)
 		}
-		b.addOne(&got, r, column, &one)
-		r.Add(&want, &one, sources[column].limits)
+		f.addListed(0)
+		got := cells[0]
 		b.cut(&from, &to, new(tile.Set))
 		b.bare = rng.IntN(2) == 0
 		m := rowSources{first: rng.IntN(len(b.pages)), end: len(b.pages)}

@@ -43,8 +43,8 @@ func (f *folder) takeSeams(index, column int, row uint8, b *tile.Buckets) (first
 		if shared[0] == shared[1] {
 			continue
 		}
-		f.listed = s.Holes(f.listed[:0], model.Span{From: g.Bucket(shared[0]).From, To: g.Bucket(shared[1] - 1).To})
-		holes := holeList(f.listed)
+		f.holes = s.Holes(f.holes[:0], model.Span{From: g.Bucket(shared[0]).From, To: g.Bucket(shared[1] - 1).To})
+		holes := holeList(f.holes)
 		for i := shared[0]; i < shared[1]; i++ {
 			joined, window := f.seams.at(seamKey{term.machine, i}, row, s.limits), g.Bucket(i)
 			err := f.learn(&joined.known, index, window, holes.touching(window), storedAt(b, i*b.Stride+column), stats[f.Over])

@@ -22,6 +22,8 @@ type source struct {
 	// counts is what its holes may hide in the snapshot's whole span, once counted is set.
 	counts  model.Counts
 	counted bool
+	// recounted tells that the counts follow the source's amendments.
+	recounted bool
 }
 
 func (s *source) life() model.Span { return model.Span{From: s.Start, To: s.End} }
