@@ -45,7 +45,7 @@ The profile is flat: reading tiles has 37%, adding buckets 18%, and all outside 
 
 | idea | why it was not built |
 |---|---|
-| Take the sources without a hole from [running totals](running-totals.md), since they share a divisor | 15% of a week's buckets have a hole, and at an offset each needs its own sum at both edges. A tile is decoded for all 64 lanes or for none, and nearly every tile has such a lane. Each mean is also rounded by itself, so the bits would change |
+| Take the sources without a hole from running totals, since they share a divisor | 15% of a week's buckets have a hole, and at an offset each needs its own sum at both edges. A tile is decoded for all 64 lanes or for none, and nearly every tile has such a lane. Each mean is also rounded by itself, so the bits would change |
 | Keep each hole's running sums for two hours around it | About 1 KB a hole, which is more than the readings take |
 | Keep finished cells for whole hours | It helps one class, and there only the reductions that repeat: about 7% of the mix, for a cache that can be stale |
 
