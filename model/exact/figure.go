@@ -75,6 +75,15 @@ func Plus(a, b float64) (float64, Side) {
 		_, lost := TwoSum(a, b)
 		return sum, sideOf(lost)
 	}
+	// The sum is within a tolerance of sum + rest, which mostly settles both its float64 and its side.
+	x, y := countedAs(a), countedAs(b)
+	_, rest := TwoSum(a, b)
+	rest, tolerance := rest+(x.rest+y.rest), (math.Abs(a)+math.Abs(b))*0x1p-101
+	if z := countedAs(sum + rest); sum+(rest-tolerance) == sum+(rest+tolerance) && math.Abs(rest) <= math.Abs(sum) && isOrdinary(sum) {
+		if off := rest - (z.float - sum) - z.rest; math.Abs(off) > tolerance {
+			return z.float, sideOf(off)
+		}
+	}
 	return Of(a).Add(Of(b)).Figure(1)
 }
 

@@ -155,6 +155,7 @@ func (w *Worker) setUnseenWindows() (hidden, error) {
 	f.most = buffers.Sized(f.most, w.Buckets)
 	clear(f.most)
 	clear(w.points)
+	var before shape
 	for i, holes := 0, f.history.holes; i < w.Buckets; i++ {
 		bucket := w.Bucket(i)
 		for len(holes) > 0 && holes[0].Last < bucket.From {
@@ -173,12 +174,41 @@ func (w *Worker) setUnseenWindows() (hidden, error) {
 		if f.most[i] == 0 {
 			continue
 		}
-		w.points[i] = w.call(i)
+		own := w.shapeOf(&f.window, i)
+		if own == before && own.Count > 0 && w.points[i-1].Presence != bounds.Absent { // as all through a long hole
+			w.points[i] = w.points[i-1]
+			continue
+		}
+		before, w.points[i] = own, w.call(i)
 		if err := w.spendOn(&f.window); err != nil {
 			return nil, err
 		}
 	}
 	return func(step int) (most, total float64) { return f.most[step], math.Inf(1) }, nil
+}
+
+// shape is all that a function depends on in a window that has one doubt and no sample.
+type shape struct {
+	bounds.Doubt
+	missing   int64
+	parameter bounds.Point
+}
+
+// shapeOf returns the shape of a window without samples, or none if it has several doubts or its times matter.
+func (w *Worker) shapeOf(window *bounds.Window, step int) shape {
+	if len(window.Doubts) != 1 || w.Function == bounds.LastTime {
+		return shape{}
+	}
+	s := shape{Doubt: window.Doubts[0], missing: window.Missing, parameter: w.parameterAt(step)}
+	s.First, s.Last = 0, 0
+	return s
+}
+
+func (w *Worker) parameterAt(step int) bounds.Point {
+	if len(w.Parameter) == 0 {
+		return bounds.Exactly(0)
+	}
+	return w.Parameter[step]
 }
 
 func (w *Worker) cut(step int) *bounds.Window {
@@ -189,11 +219,7 @@ func (w *Worker) cut(step int) *bounds.Window {
 
 // call returns the function of the window that was last cut.
 func (w *Worker) call(step int) bounds.Point {
-	parameter := bounds.Exactly(0)
-	if len(w.Parameter) > 0 {
-		parameter = w.Parameter[step]
-	}
-	return w.windows.caller.Call(w.windows.function, &w.windows.window, parameter)
+	return w.windows.caller.Call(w.windows.function, &w.windows.window, w.parameterAt(step))
 }
 
 // windowCost is the rough processor time for a function of a window, beside that for its samples.

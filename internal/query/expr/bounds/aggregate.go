@@ -3,7 +3,6 @@ package bounds
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -197,96 +196,6 @@ func least(points []Point) Point {
 		}
 	}
 	return r
-}
-
-// Quantile is PromQL's, which interpolates between neighbours and sorts NaN first.
-func Quantile(share Point, points []Point) Point {
-	return quantile(share, points).interpolated(share, points)
-}
-
-// interpolated gives a quantile of some points what it loses by itself, and what they have lost.
-func (p Point) interpolated(share Point, points []Point) Point {
-	wide := Aggregation(func(points []Point) Point {
-		negated := func(p Point) float64 {
-			if p.onlyNaN() {
-				return inf
-			}
-			return -p.Upper
-		}
-		return Point{
-			Lower: leastQuantile(share.widest().Lower, points, func(p Point) float64 { return p.Lower }, quantileBelow),
-			Upper: -leastQuantile(minus(Exactly(1), share).widest().Lower, points, negated, quantileBelow),
-		}
-	}).ofWidest(points)
-	return p.confinedTo(wide)
-}
-
-func quantile(share Point, points []Point) Point {
-	all := hull(points).Needing(share)
-	if share.Known() && !slices.ContainsFunc(points, func(p Point) bool { return !p.exact() }) {
-		values := make([]float64, len(points))
-		for i := range points {
-			values[i] = points[i].Lower
-		}
-		sortAround(values, share.Lower, 0)
-		return all.At(quantileOf(share.Lower, len(values), func(i int) float64 { return values[i] }))
-	}
-	if all.MayBeNaN || share.MayBeNaN {
-		return all.unknown()
-	}
-	lower := leastQuantile(share.Lower, points, func(p Point) float64 { return p.Lower }, quantileOf)
-	upper := -leastQuantile(1-share.Upper, points, func(p Point) float64 { return -p.Upper }, quantileOf)
-	return all.within(min(lower, upper), max(lower, upper), all.Lower == -inf && all.Upper == inf)
-}
-
-// leastQuantile tries each number of possible points, since for any number the least ones give the least quantile.
-func leastQuantile(share float64, points []Point, value func(Point) float64, of func(float64, int, func(int) float64) float64) float64 {
-	certain, possible := splitValues(points, value)
-	sortAround(certain, share, len(possible))
-	lower := inf
-	for j := max(0, 1-len(certain)); j <= len(possible); j++ {
-		lower = min(lower, of(share, len(certain)+j, func(i int) float64 {
-			return nth(certain, possible[:j], i)
-		}))
-	}
-	return lower
-}
-
-// nth returns item n of two sorted lists, merged.
-func nth(a, b []float64, n int) float64 {
-	first := max(0, n-len(b))
-	fromA := first + sort.Search(min(n, len(a))-first, func(i int) bool { return a[first+i] >= b[n-first-i-1] })
-	v := inf
-	if fromA < len(a) {
-		v = a[fromA]
-	}
-	if n-fromA < len(b) {
-		v = min(v, b[n-fromA])
-	}
-	return v
-}
-
-func quantileOf(share float64, n int, sorted func(int) float64) float64 {
-	switch {
-	case n == 0 || share != share:
-		return nan
-	case share < 0 || share > 1:
-		return math.Copysign(inf, share)
-	}
-	below, weight := math.Modf(float64(share * float64(n-1)))
-	if weight == 0 {
-		return sorted(int(below))
-	}
-	return float64(sorted(int(below))*(1-weight)) + float64(sorted(int(below)+1)*weight)
-}
-
-// quantileBelow is quantileOf, rounded down.
-func quantileBelow(share float64, n int, sorted func(int) float64) float64 {
-	if !(share >= 0 && share <= 1) {
-		return quantileOf(share, n, sorted)
-	}
-	rank := rankBelow(share, n)
-	return rank.below(sorted(rank.index), sorted(rank.next()))
 }
 
 // Scalar is PromQL's scalar: the one point, or NaN if there are none or several.

@@ -13,7 +13,12 @@ func (c *Caller) ownRounding(f WindowFunction, w *Window, r, parameter Point) Po
 	}
 	switch f.name {
 	case "quantile_over_time":
-		return r.interpolated(parameter, w.allPoints(f))
+		if len(w.Points) > 0 {
+			c.ranking.setPoints(parameter, w.Points)
+		} else if len(w.Doubts) == 0 && parameter.Known() { // so Prometheus's code has given the value
+			c.ranking.setWindow(parameter, &doubtful{Window: w})
+		}
+		return c.ranking.interpolated(r)
 	case "stddev_over_time", "stdvar_over_time":
 		return carrySpread(f.name == "stdvar_over_time")(r, w.allPoints(f))
 	case "changes", "resets":

@@ -50,7 +50,7 @@ func (reduce Aggregation) Among(name string, points []Point, crowds []Crowd) Poi
 		points, all = append(points, c.Point), all+c.Most
 	}
 	if each == inf && all > mostSpelled {
-		any := Aggregation(hull).carrying()(points)
+		any := hullWithLosses(points)
 		r := reduce([]Point{any, any})
 		r.Missing -= any.Missing
 		return r

@@ -1,9 +1,9 @@
 package bounds
 
 import (
-	"slices"
-
 	"github.com/prometheus/prometheus/promql"
+
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Bucket counts the observations of a classic histogram up to an edge.
@@ -19,16 +19,19 @@ const evenedOut = 4e-12
 // buckets with any edges.
 func HistogramQuantile(share Point, buckets []Bucket, crowds []Crowd) Point {
 	var all Point
-	for _, b := range buckets {
-		all = either(all, b.Count.widest())
+	sameEdges, known := len(crowds) == 0, len(crowds) == 0
+	for i := range buckets {
+		count := &buckets[i].Count
+		wide := Point{Missing: count.Missing, Flags: Flags{Presence: count.Presence, MayBeNaN: count.MayBeNaN}}
+		wide.Lower, wide.Upper = count.widestBounds()
+		all.include(&wide)
+		sameEdges, known = sameEdges && count.Presence == Certain, known && count.Presence == Certain && count.Known()
 	}
 	unseen := Exactly(0)
 	for _, c := range crowds {
 		all, unseen = either(all, c.widest()), plus(unseen, c.total())
 	}
 	all = all.Needing(share)
-	sameEdges := len(crowds) == 0 && !slices.ContainsFunc(buckets, func(b Bucket) bool { return b.Count.Presence != Certain })
-	known := sameEdges && !slices.ContainsFunc(buckets, func(b Bucket) bool { return !b.Count.Known() })
 	wide := share.widest()
 	isPlain := all.Lower >= 0 && !all.MayBeNaN && wide.Lower >= 0 && wide.Upper <= 1 && !share.MayBeNaN
 	buckets = joinEdges(buckets)
@@ -55,21 +58,22 @@ func HistogramQuantile(share Point, buckets []Bucket, crowds []Crowd) Point {
 
 // joinEdges adds up the buckets whose edges are equal, as 1 and 1.0 are.
 func joinEdges(buckets []Bucket) []Bucket {
-	joined := buckets[:0]
-	for _, b := range buckets {
-		if n := len(joined) - 1; n >= 0 && joined[n].Edge == b.Edge {
-			joined[n].Count = Aggregations["sum"]([]Point{joined[n].Count, b.Count})
-		} else {
-			joined = append(joined, b)
+	n := 0
+	for i := 1; i < len(buckets); i++ {
+		if buckets[n].Edge == buckets[i].Edge {
+			buckets[n].Count = Aggregations["sum"]([]Point{buckets[n].Count, buckets[i].Count})
+		} else if n++; n < i {
+			buckets[n] = buckets[i]
 		}
 	}
-	return joined
+	return buckets[:min(n+1, len(buckets))]
 }
 
 func prometheusQuantile(share float64, buckets []Bucket) float64 {
-	theirs := make(promql.Buckets, len(buckets))
-	for i, b := range buckets {
-		theirs[i] = promql.Bucket{UpperBound: b.Edge, Count: b.Count.Lower}
+	const usualBuckets = 24
+	theirs := make(promql.Buckets, 0, usualBuckets)
+	for i := range buckets {
+		theirs = append(theirs, promql.Bucket{UpperBound: buckets[i].Edge, Count: buckets[i].Count.Lower})
 	}
 	quantile, _, _, _, _, _ := promql.BucketQuantile(share, theirs)
 	return quantile
@@ -78,9 +82,14 @@ func prometheusQuantile(share float64, buckets []Bucket) float64 {
 // rankOf bounds the number of observations up to a quantile. Unseen buckets may add so many to any count.
 func rankOf(share Point, buckets []Bucket, unseen, slack float64) Point {
 	total := Exactly(0)
-	for _, b := range buckets {
-		count := b.Count.widest().orZero()
-		total.Lower, total.Upper = max(total.Lower, count.Lower), max(total.Upper, count.Upper)
+	for i := range buckets {
+		least, most := buckets[i].Count.widestBounds()
+		if least > total.Lower && buckets[i].Count.Presence == Certain {
+			total.Lower = least
+		}
+		if most > total.Upper {
+			total.Upper = most
+		}
 	}
 	return times(share, total.within(total.Lower*(1-slack), (total.Upper+unseen)*(1+slack), false)).widest()
 }
@@ -89,25 +98,45 @@ func rankOf(share Point, buckets []Bucket, unseen, slack float64) Point {
 // greatest counts.
 func interpolate(share Point, buckets []Bucket, slack float64) Point {
 	rank := rankOf(share, buckets, 0, slack)
-	least := reachOf(rank.Lower, buckets, func(p Point) float64 { return p.Upper * (1 + slack) })
-	most := reachOf(rank.Upper, buckets, func(p Point) float64 { return p.Lower * (1 - slack) })
-	return rank.within(least.Lower, most.Upper, !(rank.Lower > 0 && rank.Upper < inf))
+	least, most := reachOf(rank.Lower, buckets, 1+slack, exact.Below), reachOf(rank.Upper, buckets, 1-slack, exact.Above)
+	return rank.within(least, most, !(rank.Lower > 0 && rank.Upper < inf))
 }
 
-// reachOf bounds the place at which some counts reach a rank.
-func reachOf(rank float64, buckets []Bucket, count func(Point) float64) Point {
+// reachOf returns the place at which some counts reach a rank, rounded to one side. They count by their bounds on the other
+// side, times a factor.
+func reachOf(rank float64, buckets []Bucket, factor float64, side exact.Side) float64 {
 	start, before := min(0, buckets[0].Edge), 0.0
-	for _, b := range buckets[:len(buckets)-1] {
-		upTo := max(before, count(b.Count.widest()))
-		if upTo >= rank {
-			part := over(minus(Exactly(rank), Exactly(before)), minus(Exactly(upTo), Exactly(before)))
-			at := plus(Exactly(start), times(minus(Exactly(b.Edge), Exactly(start)), part)).widest()
-			at = at.within(at.Lower, at.Upper, false)
-			return at.within(max(at.Lower, start), min(at.Upper, b.Edge), false)
+	for i := range buckets[:len(buckets)-1] {
+		edge := buckets[i].Edge
+		least, upTo := buckets[i].Count.widestBounds()
+		if side == exact.Above {
+			upTo = least
 		}
-		start, before = b.Edge, upTo
+		upTo = max(before, upTo*factor)
+		if upTo < rank {
+			start, before = edge, upTo
+			continue
+		}
+		part := rounded(exact.Quotient, rounded(exact.Plus, rank, -before, side), rounded(exact.Plus, upTo, -before, side.Opposite()), side)
+		at := rounded(exact.Plus, start, rounded(exact.Product, rounded(exact.Plus, edge, -start, side), part, side), side)
+		switch {
+		case side == exact.Below && !(at >= start):
+			return start
+		case side == exact.Above && !(at <= edge):
+			return edge
+		}
+		return at
 	}
-	return Exactly(start)
+	return start
+}
+
+// rounded returns the result of an operation, rounded to one side.
+func rounded(op func(a, b float64) (float64, exact.Side), a, b float64, side exact.Side) float64 {
+	v, own := op(a, b)
+	if !finite(v) {
+		return v
+	}
+	return stepped(v, own&side)
 }
 
 // betweenEdges bounds a quantile by edges alone, since it is not known which buckets lie around it.

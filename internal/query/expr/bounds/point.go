@@ -171,3 +171,21 @@ func hull(points []Point) (all Point) {
 	}
 	return all
 }
+
+// hullWithLosses is hull for points that may have lost something.
+func hullWithLosses(points []Point) Point {
+	least, most := inf, -inf
+	for i := range points {
+		lower, upper := points[i].widestBounds()
+		if points[i].Presence == Absent {
+			continue
+		}
+		if lower < least {
+			least = lower
+		}
+		if upper > most {
+			most = upper
+		}
+	}
+	return hull(points).between(least, most)
+}

@@ -1,7 +1,6 @@
 package bounds
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -79,10 +78,10 @@ type WindowFunction struct {
 type doubtful struct {
 	*Window
 	parameter Point
-	// all may be any of the samples, and doubted counts those that are in doubt.
-	all     Point
-	doubted float64
-	caller  *Caller
+	// all may be any of the samples, exact any that is not in doubt, and doubted counts those that are.
+	all, exact Point
+	doubted    float64
+	caller     *Caller
 }
 
 // known returns a function of the exact samples alone.
@@ -103,8 +102,8 @@ var windowFunctions = map[string]WindowFunction{
 	"avg_over_time":      {fewest: 1, bound: unordered(avg), carry: carryBy(avg), adds: true, slide: slideSum(true)},
 	"count_over_time":    {fewest: 1, bound: (*doubtful).number, slide: pickCount},
 	"present_over_time":  {fewest: 1, bound: unordered(group), slide: pickPresence},
-	"min_over_time":      {fewest: 1, bound: unordered(least), carry: carryBy(least), slide: slidePeak(-1)},
-	"max_over_time":      {fewest: 1, bound: unordered(greatest), carry: carryBy(greatest), slide: slidePeak(1)},
+	"min_over_time":      {fewest: 1, bound: extreme(least), carry: carryBy(least), slide: slidePeak(-1)},
+	"max_over_time":      {fewest: 1, bound: extreme(greatest), carry: carryBy(greatest), slide: slidePeak(1)},
 	"stddev_over_time":   {fewest: 1, bound: unordered(deviation), slide: slideSpread(false), onlySlides: true},
 	"stdvar_over_time":   {fewest: 1, bound: unordered(variance), slide: slideSpread(true), onlySlides: true},
 	"quantile_over_time": {fewest: 1, bound: (*doubtful).quantile, slide: (*Sweep).slideQuantile},
@@ -137,8 +136,10 @@ type Caller struct {
 	values    []float64
 	times     []int64
 	boxes     []box
+	points    []Point
 	doubtful  doubtful
 	sweep     Sweep
+	ranking   ranking
 	result    [1]Point
 }
 
@@ -240,15 +241,21 @@ func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 
 func (w *Window) doubtful(f WindowFunction) doubtful {
 	d := doubtful{Window: w}
-	for i, s := range w.Samples {
-		if i == 0 || !(s.F >= d.all.Lower && s.F <= d.all.Upper) || s.F == 0 && math.Signbit(s.F) != math.Signbit(d.all.Lower) {
-			d.all.includeValue(s.F)
-		}
+	least, most := inf, -inf
+	for _, s := range w.Samples {
+		least, most = min(least, s.F), max(most, s.F)
+	}
+	if least <= most {
+		d.all = sure.within(least, most, false)
+	}
+	for i := 0; i < len(w.Samples) && least != least; i++ {
+		d.all.includeValue(w.Samples[i].F)
 	}
 	if f.Gist != gist.Ends && w.gist.Count > 0 {
 		d.all.includeValue(w.gist.Least)
 		d.all.includeValue(w.gist.Greatest)
 	}
+	d.exact = d.all
 	for i := range w.Doubts {
 		d.all.include(&w.Doubts[i].Point)
 		d.doubted += float64(w.Doubts[i].Count)
@@ -275,7 +282,34 @@ func unordered(reduce Aggregation) func(*doubtful) Point {
 	return func(w *doubtful) Point { return reduce(w.points()) }
 }
 
-func (w *doubtful) quantile() Point   { return quantile(w.parameter, w.points()) }
+// extreme is unordered for the least or the greatest, which needs only the ends of the samples, and each doubt once.
+func extreme(reduce Aggregation) func(*doubtful) Point {
+	return func(w *doubtful) Point {
+		if w.isTooLong() || w.exact.MayBeNaN {
+			return reduce(w.points())
+		}
+		points := w.caller.points[:0]
+		if w.exact.Presence != Absent {
+			points = append(points, Exactly(w.exact.Lower), Exactly(w.exact.Upper))
+		}
+		for _, d := range w.Doubts {
+			if d.Sure > 0 {
+				points = append(points, d.sure())
+			} else if d.Count > 0 {
+				points = append(points, d.Point)
+			}
+		}
+		w.caller.points = points
+		return reduce(points)
+	}
+}
+
+// quantile leaves the caller's ranking for [Caller.ownRounding].
+func (w *doubtful) quantile() Point {
+	w.caller.ranking.setWindow(w.parameter, w)
+	return w.caller.ranking.quantile()
+}
+
 func (w *doubtful) changes() Point    { return w.steps("changes", gist.Changes, 2) }
 func (w *doubtful) resets() Point     { return w.steps("resets", gist.Resets, 1) }
 func (w *doubtful) slope() Point      { return w.regression(nil, false) }
@@ -286,13 +320,22 @@ const mostSpelled = 1 << 10
 
 // points lists the samples, in no order. Two points that may be anything stand for a long hole's window.
 func (w *doubtful) points() []Point {
-	if w.doubted > float64(len(w.Doubts)+4*len(w.Samples)+mostSpelled) {
+	if w.isTooLong() {
 		return []Point{w.all, w.all}
 	}
 	points := make([]Point, 0, len(w.Samples)+int(w.doubted))
 	for _, s := range w.Samples {
 		points = append(points, Exactly(s.F))
 	}
+	return w.appendDoubts(points)
+}
+
+func (w *doubtful) isTooLong() bool {
+	return w.doubted > float64(len(w.Doubts)+4*len(w.Samples)+mostSpelled)
+}
+
+// appendDoubts appends a point for each sample that is in doubt.
+func (w *doubtful) appendDoubts(points []Point) []Point {
 	for _, d := range w.Doubts {
 		for range d.Sure {
 			points = append(points, d.sure())
