@@ -32,6 +32,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/usage"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 )
@@ -192,6 +193,7 @@ func (n *Node) assemble() (err error) {
 	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
 		Asked: n.ingest.NoteQuestion, Worked: n.ledger.Worked, Now: n.keeper.Now, Connections: cfg.maxConnections(),
+		Programs: expr.NewProgram,
 	})
 	n.reads.Waiting = n.queries.DiskWait
 	n.queries.OnStarved(n.ingest.NoteStarved)

@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/spelling"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -173,43 +174,79 @@ func (e *staleError) Error() string { return "the inventory may have changed" }
 // that and calls run once more. Every declaration that returned before the query began is in that
 // one, so whatever is newer still may be ignored.
 func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, reach view.Reach, run func(*plan) error) error {
-	NoteEnd(ctx, s.To)
-	e.Asked()
-	sched.SetBrief(ctx, s.To-s.From <= briefRange)
-	held := e.Account.Open(ctx, asker)
-	defer held.Release()
-	matchers, err := e.ParseMatchers(ctx, asker, s.Match, held)
+	planner, err := e.newPlanner(ctx, asker, s, reach)
 	if err != nil {
 		return err
 	}
-	var planned int64
-	again := func() (*plan, error) {
-		p, err := e.plan(ctx, asker, s, matchers)
-		if err != nil {
-			return nil, err
-		}
-		held.Shrink(planned)
-		planned = p.bytes()
-		return p, held.TryGrow(planned)
-	}
+	defer planner.close()
 	for round := 0; ; round++ {
-		p, err := again()
+		p, err := planner.plan()
 		if err != nil {
 			return err
 		}
-		p.final, p.again = round > 0, again
-		notePlan(ctx, s, reach, p)
-		noteInBasis(ctx, func(b *Basis) { b.planned = p.snapshot })
+		planner.notePlan(p, round > 0)
 		var stale *staleError
 		if err := run(p); !errors.As(err, &stale) {
-			noteCorrections(ctx, p.corrections)
-			e.noteAnswered(ctx, asker, s, p.snapshot)
+			planner.noteAnswered(p)
 			return err
 		}
 		if err := e.catchUp(ctx, stale); err != nil {
 			return err
 		}
 	}
+}
+
+// planner plans one selection, as often as that is needed.
+type planner struct {
+	service   *Service
+	ctx       context.Context
+	asker     string
+	selection wire.Selection
+	reach     view.Reach
+	matchers  catalog.Matchers
+	// held has the memory of the matchers, and the planned bytes of the latest plan.
+	held    *memory.Reservation
+	planned int64
+}
+
+// newPlanner returns one that must be closed.
+func (e *Service) newPlanner(ctx context.Context, asker string, s wire.Selection, reach view.Reach) (*planner, error) {
+	NoteEnd(ctx, s.To)
+	e.Asked()
+	sched.SetBrief(ctx, s.To-s.From <= briefRange)
+	held := e.Account.Open(ctx, asker)
+	matchers, err := e.ParseMatchers(ctx, asker, s.Match, held)
+	if err != nil {
+		held.Release()
+		return nil, err
+	}
+	return &planner{service: e, ctx: ctx, asker: asker, selection: s, reach: reach, matchers: matchers, held: held}, nil
+}
+
+func (n *planner) close() { n.held.Release() }
+
+// plan returns one on the present inventory.
+func (n *planner) plan() (*plan, error) {
+	p, err := n.service.plan(n.ctx, n.asker, n.selection, n.matchers)
+	if err != nil {
+		return nil, err
+	}
+	n.held.Shrink(n.planned)
+	n.planned = p.bytes()
+	return p, n.held.TryGrow(n.planned)
+}
+
+// notePlan comes before a plan is run.
+func (n *planner) notePlan(p *plan, final bool) {
+	p.final, p.again = final, n.plan
+	notePlan(n.ctx, n.selection, n.reach, p)
+	noteInBasis(n.ctx, func(b *Basis) { b.planned = p.snapshot })
+}
+
+// noteAnswered comes after a plan has been run, unless it was stale.
+func (n *planner) noteAnswered(p *plan) {
+	noteCorrections(n.ctx, p.corrections)
+	n.service.noteAnswered(n.ctx, n.asker, n.selection, p.snapshot)
 }
 
 // catchUp learns the inventory of a node, or, without one or should that fail, of a quorum.

@@ -102,14 +102,15 @@ func (w *watching) selectSources(ctx context.Context, from string, shards map[in
 	if w.Counted {
 		in.Inventory = in.Inventory.Counted()
 	}
-	if err := w.selectForPoints(ctx, w.Asker, &w.pointsRequest, in); err != nil {
+	selected, err := w.selectForPoints(ctx, w.Asker, &w.pointsRequest, in)
+	if err != nil {
 		return err
 	}
 	w.Question.Metrics, w.Question.Matchers = nil, nil // their memory is not reserved for as long as the watch lasts
 	copied := 0
 	w.pending = map[int][]*view.Pending{}
 	span := model.Span{From: w.Question.From, To: w.Question.To}
-	for _, s := range slices.Concat(in.Selected, in.Targets) {
+	for _, s := range selected {
 		p := &view.Pending{Declared: in.Inventory, Sources: s.Sources, Span: span, Reach: w.Reach}
 		w.pending[s.Slice.Shard], w.sources = append(w.pending[s.Slice.Shard], p), w.sources+len(s.Sources)
 		w.cost += costOfLook(s.Sources, span.Intersect(model.Span{To: time.Now().UnixMilli()}))

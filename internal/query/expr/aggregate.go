@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -12,62 +13,151 @@ import (
 )
 
 func (c *compiler) aggregation(e *parser.AggregateExpr, s scope) node {
-	name, by := e.Op.String(), newGrouping(e.Grouping, e.Without)
-	aggregate, plain := bounds.Aggregations[name]
-	reduce := func(points, _ []bounds.Point) bounds.Point { return aggregate(points) }
-	var parameters []parser.Expr
+	how, by := bounds.Aggregator(e.Op.String()), newGrouping(e.Grouping, e.Without)
 	switch {
 	case e.Without && slices.Contains(e.Grouping, VariantLabel):
 		return c.fail(unsupported("aggregating without "+VariantLabel,
 			"it would mix bounds with values; select a variant with a matcher"))
 	case e.Op == parser.TOPK || e.Op == parser.BOTTOMK:
 		return c.top(e, by, s)
-	case e.Op == parser.QUANTILE:
-		parameters = append(parameters, e.Param)
-		reduce = func(points, share []bounds.Point) bounds.Point { return bounds.Quantile(share[0], points) }
-	case !plain:
-		return c.fail(unsupported("the aggregation "+name,
+	case !how.Exists():
+		return c.fail(unsupported("the aggregation "+string(how),
 			"a missing reading could bring any label; count a filter instead"))
 	}
-	if n := c.tallied(e, s); n != nil {
-		return n
+	if c.isTallied(e, s) {
+		call := Unwrap(e.Expr).(*parser.Call)
+		return c.windowed(call.Func.Name, call.Args, s, e)
 	}
 	c.prune(e.Expr, by)
-	operand, scalars := c.node(e.Expr, s.reduced()), c.scalars(parameters, s)
+	firstHalf := c.firstHalf(e.Expr, how, by, s.reduced())
+	parameter := c.node(cmp.Or[parser.Expr](e.Param, &parser.NumberLiteral{}), s.reduced())
 	return func(at Instants) (vector, error) {
-		scalarsAt, err := evaluateScalars(scalars, at)
+		parameters, err := parameter(at)
 		if err != nil {
 			return nil, err
 		}
-		v, err := operand(at)
+		g, err := firstHalf(at)
 		if err != nil {
 			return nil, err
 		}
-		g, err := c.gather(v, by)
-		if err != nil {
-			return nil, err
-		}
-		if v, err = c.newVector(len(g.heads), at.Count); err != nil {
-			return nil, err
-		}
-		for i, head := range g.heads {
-			v[i].Labels, v[i].unseen = head.Labels, head.unseen
-		}
-		return v, c.eachColumn(g.groups, at.Count, func(group, step int, column []bounds.Point) {
-			if g.hasOwn(group, column) {
-				atStep := bounds.Aggregation(func(points []bounds.Point) bounds.Point { return reduce(points, scalarsAt(step)) })
-				points, crowds := g.groups[group].present(step, column)
-				v[group].Points[step] = atStep.Among(name, points, crowds)
-			}
-		})
+		defer g.release()
+		return g.heads, c.finish(g, how, parameters[0].Points)
 	}
 }
+
+// halved is the groups of an aggregation, before its second half.
+type halved struct {
+	// heads have absent points.
+	heads vector
+	// points is about how many each group has at a step.
+	points []int
+	// addTo adds what a group has, from some step on, to the halves of those steps.
+	addTo   func(halves []bounds.Half, group, first int) error
+	release func()
+}
+
+// firstHalf compiles the operand of an aggregation. Where they can, the replicas reduce it to halves.
+func (c *compiler) firstHalf(operand parser.Expr, how bounds.Aggregator, by grouping, s scope) func(Instants) (halved, error) {
+	remote := c.partOf(operand, s, ending{Aggregator: how, By: by.set()})
+	if remote != nil {
+		return func(at Instants) (halved, error) { return c.halvesOfPart(remote, at) }
+	}
+	n := c.node(operand, s)
+	return func(at Instants) (g halved, _ error) {
+		v, err := n(at)
+		if err != nil {
+			return g, err
+		}
+		groups, _ := by.split(v)
+		g.heads, err = c.newVector(len(groups), at.Count)
+		for i := range g.heads {
+			head := by.head(groups[i])
+			g.heads[i].Labels, g.heads[i].unseen, g.points = head.Labels, head.unseen, append(g.points, len(groups[i]))
+		}
+		g.release, g.addTo = func() {}, func(halves []bounds.Half, group, first int) error {
+			for i := range groups[group] {
+				groups[group][i].addTo(how, halves, first)
+			}
+			return nil
+		}
+		return g, err
+	}
+}
+
+// addTo adds the points of a series, from some step on, to the halves of those steps.
+func (s *Series) addTo(how bounds.Aggregator, halves []bounds.Half, first int) {
+	if s.isUnseen() {
+		how.AddCrowds(halves, s.Points[first:first+len(halves)], s.unseen.most[first:])
+	} else {
+		how.Add(halves, s.Points[first:first+len(halves)])
+	}
+}
+
+// stepsAtOnce is the most steps of a group that are aggregated together. Their halves fit the nearest cache.
+const stepsAtOnce = 128
+
+// finish gives the groups their points. A group has one only where it has a series of its own, and then the unseen series
+// of other groups count too, if they may belong to it.
+func (e *evaluation) finish(g halved, how bounds.Aggregator, parameter []bounds.Point) error {
+	guests, err := e.guests(g.heads)
+	steps, own, visiting := len(parameter), 0, 0
+	for i := range guests {
+		own += g.points[i]
+		for _, j := range guests[i] {
+			visiting += g.points[j]
+		}
+	}
+	err = cmp.Or(err, checkGuests(int64(visiting)*int64(steps)))
+	if err != nil || len(g.heads) == 0 {
+		return err
+	}
+	each := (own+visiting)/len(g.heads) + tallyPoints
+	length := min(steps, stepsAtOnce, max(pointsInTask/each, columnsAtOnce))
+	blocks := (steps + length - 1) / length
+	return e.inRuns(len(g.heads)*blocks, length*each, func(from, to int) (err error) {
+		room := halfRooms.Get().(*[stepsAtOnce]bounds.Half)
+		if !how.Spells() || each < stepsAtOnce {
+			defer halfRooms.Put(room)
+		}
+		for task := from; task < to && err == nil; task++ {
+			group, first := task/blocks, task%blocks*length
+			head, halves := &g.heads[group], room[:min(length, steps-first)]
+			for i := range halves {
+				halves[i].Reset()
+			}
+			err = g.addTo(halves, group, first)
+			var hasOwn [stepsAtOnce]bool
+			for i := range halves {
+				hasOwn[i] = !halves[i].IsEmpty()
+				if head.isUnseen() {
+					head.unseen.most[first+i] = halves[i].Most()
+				}
+			}
+			for _, guest := range guests[group] {
+				err = cmp.Or(err, g.addTo(halves, guest, first))
+			}
+			for i := range halves {
+				if hasOwn[i] && err == nil {
+					head.Points[first+i] = how.Finish(&halves[i], parameter[first+i])
+				}
+			}
+		}
+		return err
+	})
+}
+
+var halfRooms = sync.Pool{New: func() any { return new([stepsAtOnce]bounds.Half) }}
 
 // top is topk or bottomk. Equal values rank by their labels, so that no answer depends on the order of a scan.
 func (c *compiler) top(e *parser.AggregateExpr, by grouping, s scope) node {
 	judge, descending := c.judgeOf(e.Expr, s, true), e.Op == parser.TOPK
 	c.ordered = c.ordered || !s.inner
-	return both(c.node(e.Expr, s), c.node(e.Param, s.reduced()), func(v, k vector, steps int) (vector, error) {
+	var end ending
+	k, isNumber := Unwrap(e.Param).(*parser.NumberLiteral)
+	if isNumber && k.Val >= 1 && k.Val <= mostSifted && !c.isJudged(e.Expr) {
+		end = ending{Top: int(k.Val), Least: !descending, By: by.set()}
+	}
+	return both(c.nodeEnding(e.Expr, s, end), c.node(e.Param, s.reduced()), func(v, k vector, steps int) (vector, error) {
 		if slices.ContainsFunc(k[0].Points, func(p bounds.Point) bool { return math.IsNaN(p.Lower) }) {
 			return nil, unanswerable("the k of %s is NaN: give a whole number", e.Op)
 		}

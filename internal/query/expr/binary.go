@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 )
 
@@ -143,7 +144,7 @@ func (m matching) combine(many, one vector, steps int) (vector, error) {
 func (m matching) joinListed(many, one vector, steps int) (vector, error) {
 	by := joiningBy(m.VectorMatching)
 	groups, index := by.split(one)
-	if err := checkOneSide(groups, many, steps); err != nil {
+	if err := m.checkOneSide(groups, many, steps); err != nil {
 		return nil, err
 	}
 	partners, starts := make([]vector, len(many)), make([]int, len(many)+1)
@@ -181,11 +182,19 @@ func (m matching) joinListed(many, one vector, steps int) (vector, error) {
 }
 
 // checkOneSide refuses a match that is certainly many to many.
-func checkOneSide(groups []vector, many vector, steps int) error {
+// Series of other machines count too, so a replica that has none of the many cannot tell.
+func (m matching) checkOneSide(groups []vector, many vector, steps int) error {
 	for _, group := range groups {
 		if a, b := group.twoBeside(many, steps); a != nil {
 			return unanswerable("many-to-many matching is not allowed: %.200s and %.200s match the same series; "+
 				"match on more labels, or aggregate one side", a.Labels.String(), b.Labels.String())
+		}
+		if m.team == nil {
+			continue
+		}
+		twice, _ := group.twoBeside(group, steps)
+		if twice != nil {
+			return query.NotInParts("two series may match the same one")
 		}
 	}
 	return nil

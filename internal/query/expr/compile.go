@@ -1,7 +1,9 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -28,6 +30,8 @@ type program struct {
 	holes  holeRule
 	root   node
 	leaves []*leaf
+	// parts are those outside subqueries that the replicas answer.
+	parts []*part
 	// ordered tells that the expression sorts its series, which counts at a single instant.
 	ordered bool
 	// direct tells that the whole expression is one native question.
@@ -55,7 +59,11 @@ type scope struct {
 	inner bool
 	// tied tells that an operator above needs what the part has lost to rounding, even if holes are ignored.
 	tied bool
+	// sampled tells that the part is inside a subquery.
+	sampled bool
 }
+
+var wholeScope = scope{when: func(at Instants) (Instants, float64) { return at, 0 }}
 
 // below returns the scope of an operator's operand.
 func (s scope) below() scope {
@@ -85,6 +93,9 @@ type compiler struct {
 	prunings map[parser.Expr]pruning
 	// counted has the parts whose counts of missing readings are seen.
 	counted map[parser.Expr]bool
+	// marks has what [compiler.marksOf] has found, and inPart tells that the part in hand is for the replicas.
+	marks  map[parser.Expr]marks
+	inPart bool
 	// defaults is nil until a subquery needs its resolution.
 	defaults *defaults
 	err      error
@@ -99,7 +110,7 @@ type compiledSelector struct {
 func (e *evaluation) newCompiler() *compiler {
 	return &compiler{
 		evaluation: e, uses: map[string]int{}, counted: map[parser.Expr]bool{},
-		selectors: map[*labels.Matcher]*compiledSelector{}, prunings: map[parser.Expr]pruning{},
+		selectors: map[*labels.Matcher]*compiledSelector{}, prunings: map[parser.Expr]pruning{}, marks: map[parser.Expr]marks{},
 	}
 }
 
@@ -125,14 +136,13 @@ func (e *evaluation) compile(holes holeRule) (*program, error) {
 	}
 	c.checkSummed()
 	c.checkOneName()
-	whole := scope{when: func(at Instants) (Instants, float64) { return at, 0 }}
 	c.counted[e.Expr] = e.ShowsMissing || slices.Contains(c.variantsOf(e.Expr), Missing)
-	c.root = c.node(e.Expr, whole)
-	if c.moodOf(e.Expr, whole) == certainly {
+	c.root = c.node(e.Expr, wholeScope)
+	if c.moodOf(e.Expr, wholeScope) == certainly {
 		c.root, c.isCertain = c.root.then(c.certainOnly), true
 	}
 	all := c.pushDown(Unwrap(e.Expr))
-	c.isLeaf = all != nil
+	c.isLeaf = c.isOneLeaf(Unwrap(e.Expr), wholeScope)
 	c.direct = all != nil && all.isNative() && len(c.assumed) == 0
 	return &c.program, c.err
 }
@@ -169,10 +179,18 @@ func Unwrap(e parser.Expr) parser.Expr {
 }
 
 // node compiles a part. Once that has run, only its result stays on the account of memory.
-func (c *compiler) node(e parser.Expr, s scope) node {
-	dropsLosses := c.holes == ignoreHoles && !s.tied
-	s.tied = seesTies(Unwrap(e), s.tied)
-	run := c.operator(Unwrap(e), s.below())
+func (c *compiler) node(e parser.Expr, s scope) node { return c.nodeEnding(e, s, ending{}) }
+
+// nodeEnding is node for a part that the replicas may end in some way, if they evaluate it.
+func (c *compiler) nodeEnding(e parser.Expr, s scope, end ending) node {
+	var run node
+	remote := c.partOf(e, s, end)
+	if remote != nil {
+		run = c.seriesOfPart(remote)
+	} else {
+		run = c.plainNode(e, s)
+	}
+	dropsLosses := c.holes == ignoreHoles && !s.tied && remote == nil
 	if c.counted[e] && c.err == nil {
 		run = c.recounted(e, run)
 	}
@@ -193,8 +211,17 @@ func (c *compiler) node(e parser.Expr, s scope) node {
 		if err := c.ruleOut(v); err != nil {
 			return nil, err
 		}
-		return v, c.hold(before + c.sharedBytes() + v.bytes())
+		if c.team != nil {
+			err = c.team.Spend(time.Duration(len(v)*(at.Count+labelPoints)) * pointCost / 2)
+		}
+		return v, cmp.Or(err, c.hold(before+c.sharedBytes()+v.bytes()))
 	}
+}
+
+// plainNode compiles the outermost operator of a part for this node.
+func (c *compiler) plainNode(e parser.Expr, s scope) node {
+	s.tied = seesTies(Unwrap(e), s.tied)
+	return c.operator(Unwrap(e), s.below())
 }
 
 func (c *compiler) operator(e parser.Expr, s scope) node {

@@ -34,6 +34,7 @@ type Archive interface {
 	Answer(ctx context.Context, r query.Request) (*wire.Answer, error)
 	Cells(ctx context.Context, r query.Request, use func(*render.Answer) error) error
 	Points(ctx context.Context, asker string, q *points.Question, use func([]points.Row) error) error
+	Parts(ctx context.Context, asker string, parts []query.Part) (_ []query.PartAnswer, release func(), _ error)
 	OverruledMatchers(ctx context.Context, c query.SeriesChoice) ([]int, error)
 	CheckUnambiguous(ctx context.Context, c query.SeriesChoice, label string, grouped bool) error
 	// Targets, Narrow and Run work in the asker's share of the cores.
@@ -196,10 +197,28 @@ type evaluation struct {
 	hidden map[int]vector
 	// overflowed tells that an attempt ended with errOverflow, and manyNames that one did with errManyNames.
 	overflowed, manyNames bool
+	// instancesRepeat and notInParts are likewise for [evaluation.withoutParts].
+	instancesRepeat, notInParts bool
+	// answers has those that the replicas have given, by the plan of their parts' first leaves.
+	answers map[*plan]*query.PartAnswer
 	// found tells, by the name of each selector with series, whether it has found any.
 	found map[string]bool
 	// labelled tells, for each of OpenLabels, whether a listed series has it. It is empty until one is found.
 	labelled map[string]bool
+	onReplica
+}
+
+// onReplica is the state of a replica that evaluates a part. It is zero on the asked node.
+type onReplica struct {
+	team *points.Team
+	// plans has one for each question of the team, and batch answers those for the machines in hand.
+	plans []*plan
+	batch points.Asker
+	// arena is room for points, until the batch ends.
+	arena []bounds.Point
+	// paid is the most that it has held, which stays on the team's account.
+	paid    int64
+	builder labels.ScratchBuilder
 }
 
 func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
@@ -208,8 +227,14 @@ func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
 		now = g.Later
 	}
 	basis := new(query.Basis)
+	e := g.newEvaluation(basis.In(ctx), r)
+	e.basis, e.now = basis, now().UnixMilli()
+	return e
+}
+
+func (g *Engine) newEvaluation(ctx context.Context, r Request) *evaluation {
 	return &evaluation{
-		Engine: g, Request: r, written: r.Expr, ctx: basis.In(ctx), basis: basis, now: now().UnixMilli(),
+		Engine: g, Request: r, written: r.Expr, ctx: ctx, answers: map[*plan]*query.PartAnswer{},
 		shared: map[sharedKey]vector{}, found: map[string]bool{}, labelled: map[string]bool{},
 	}
 }
@@ -264,6 +289,7 @@ func (e *evaluation) evaluate() (*Result, error) {
 		switch {
 		case errors.Is(err, errOverflow):
 			e.overflowed = true
+		case e.withoutParts(err):
 		case errors.Is(err, errManyNames):
 			e.manyNames = true
 		case wire.HasCode(err, wire.CodeExpired) && e.Inventory.Current().Revision != before.Revision: // more steps may be left out now

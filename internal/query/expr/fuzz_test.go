@@ -48,6 +48,16 @@ func (a emptyArchive) Points(ctx context.Context, asker string, q *points.Questi
 	return err
 }
 
+func (a emptyArchive) Parts(ctx context.Context, asker string, parts []query.Part) ([]query.PartAnswer, func(), error) {
+	answers := make([]query.PartAnswer, len(parts))
+	for i, part := range parts {
+		for _, q := range part.Selectors {
+			answers[i].NoMatch = append(answers[i].NoMatch, a.Points(ctx, asker, q, nil))
+		}
+	}
+	return answers, func() {}, nil
+}
+
 func (emptyArchive) OverruledMatchers(context.Context, query.SeriesChoice) ([]int, error) {
 	return nil, nil
 }

@@ -49,6 +49,10 @@ type leaf struct {
 	survey *survey
 	// reduced tells that the readings of a range selector stay on the replicas.
 	reduced bool
+	// function is what the replicas are asked of each series, if no native question answers the plan.
+	function string
+	// part is nil unless the replicas evaluate operators above the leaf.
+	part *part
 }
 
 // span returns the native range that a leaf reads for the whole expression's instants, which may be empty.
@@ -175,8 +179,10 @@ type cost struct {
 	points, visits, readings, scanned float64
 }
 
-func (p *program) cost(whole Instants) (c cost) {
+// cost shares the work on parts among so many nodes.
+func (p *program) cost(whole Instants, nodes float64) (all cost) {
 	for _, l := range p.leaves {
+		var c cost
 		at, visits := l.scope.when(whole)
 		series, steps := 1.0, float64(at.Count)
 		if l.plan != nil {
@@ -192,29 +198,44 @@ func (p *program) cost(whole Instants) (c cost) {
 				c.scanned += l.survey.sources * steps
 			}
 		}
-		c.points, c.visits = max(c.points, series*steps), c.visits+series*visits
+		sharing := 1.0
+		if l.part != nil {
+			sharing = nodes
+		}
+		all.points, all.scanned = max(all.points, series*steps*l.travelling()), all.scanned+c.scanned
+		all.visits, all.readings = all.visits+(c.visits+series*visits)/sharing, all.readings+c.readings/sharing
 	}
-	return c
+	return all
+}
+
+// travelling returns the share of a leaf's points that count towards the length of a stretch. A result is never cut by time.
+func (l *leaf) travelling() float64 {
+	const spelledInPoint = 8 // which stay in their replies
+	switch {
+	case l.part == nil:
+	case l.part.order.Ending.Aggregator.Spells():
+		return 1.0 / spelledInPoint
+	case l.part.order.Ending.reduces() || l.part.order.IsResult:
+		return 0
+	}
+	return 1
 }
 
 // countManySeries asks the replicas how many series each leaf has, if they may be too many for one stretch. Only they know.
 func (e *evaluation) countManySeries(p *program, whole Instants) error {
 	const manyEach = 256 // series of a target
 	for _, l := range p.leaves {
-		if l.plan == nil || len(l.plan.targets) == 0 {
+		if l.plan == nil || len(l.plan.targets) == 0 || p.isLeaf {
 			continue
 		}
 		at, _ := l.scope.when(whole)
-		isFew := l.plan.across != "" && !l.plan.without && !slices.Contains(l.plan.grouping, catalog.MachineLabel)
-		if isFew || l.survey.sources*manyEach*float64(at.Count) <= float64(cmp.Or(e.StretchPoints, defaultStretchPoints)) {
+		isFew := l.plan.across != "" && !(machineMark | instanceMark).within(newGrouping(l.plan.grouping, l.plan.without).set()).tellMachinesApart()
+		if isFew || l.survey.sources*manyEach*float64(at.Count)*l.travelling() <= float64(cmp.Or(e.StretchPoints, defaultStretchPoints)) {
 			continue
 		}
 		n, err := e.countSeries(l.plan, l.span(whole), l.survey.horizon)
 		if err != nil {
 			return err
-		}
-		if p.isLeaf && n*float64(at.Count) > maxPoints {
-			return errPoints(n * float64(at.Count))
 		}
 		l.survey.series = max(l.survey.series, n)
 	}
@@ -232,17 +253,18 @@ func (e *evaluation) stretchLength(p *program, at Instants) (int, error) {
 	if err := e.countManySeries(p, at); err != nil {
 		return 0, err
 	}
-	length, points := at.Count, p.cost(at).points
+	nodes := float64(max(len(e.Inventory.Current().Nodes), 1))
+	length, points := at.Count, p.cost(at, nodes).points
 	for points > float64(cmp.Or(e.StretchPoints, defaultStretchPoints)) && length > 1 {
 		// Shorter stretches gain nothing once a subquery's range is most of what each needs.
 		half := (length + 1) / 2
-		fewer := p.cost(at.head(half)).points
+		fewer := p.cost(at.head(half), nodes).points
 		if fewer > 0.8*points && points <= maxPoints {
 			break
 		}
 		length, points = half, fewer
 	}
-	c, stretches := p.cost(at.head(length)), float64(at.Count)/float64(length)
+	c, stretches := p.cost(at.head(length), nodes), float64(at.Count)/float64(length)
 	const remedy = "select fewer sources, shorten the range, or lengthen the step"
 	switch {
 	case points > maxPoints:
@@ -279,8 +301,7 @@ func (e *evaluation) run(p *program, at Instants) (all vector, _ error) {
 		if p.holes == ignoreHoles {
 			e.lacking = e.incomplete[first:min(first+length, at.Count)]
 		}
-		v, err := p.root(at.after(first).head(length))
-		clear(e.shared)
+		v, err := e.evaluateStretch(p, at.after(first).head(length))
 		if err != nil {
 			return nil, err
 		}

@@ -40,7 +40,7 @@ func (e *evaluation) drawObserved(result *Result) {
 
 // reportsHoles tells whether the replicas are to report the holes of a leaf. If they cannot, every step counts as incomplete.
 func (e *evaluation) reportsHoles() bool {
-	if e.lacking != nil && e.Inventory.Current().Features < placement.DatedFeatures {
+	if e.lacking != nil && e.team == nil && e.Inventory.Current().Features < placement.DatedFeatures {
 		e.holesUnreported = true
 		e.lacking.Add(0, len(e.lacking))
 	}

@@ -24,6 +24,10 @@ func (c *compiler) prune(operand parser.Expr, by grouping) {
 	if by.without || c.holes == guessHoles || slices.Contains(by.names, NameLabel) {
 		how = pruning{repeats: true}
 	}
+	c.pruneTo(operand, how)
+}
+
+func (c *compiler) pruneTo(operand parser.Expr, how pruning) {
 	for sampled := false; operand != nil; operand = soleOperand(operand) {
 		operand = Unwrap(operand)
 		if sub, is := operand.(*parser.SubqueryExpr); is {

@@ -40,6 +40,8 @@ type Selector struct {
 	variants        catalog.Matchers
 	// targets are those that may have its series, once it is compiled.
 	targets []catalog.Selected
+	// toldOfSeries takes their place on a replica.
+	toldOfSeries bool
 }
 
 // NewSelector takes matchers that [Parse] has checked.

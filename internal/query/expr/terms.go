@@ -71,7 +71,7 @@ func noteChanges(changing map[string]bool, terms []*catalog.Machine, metric uint
 // hiddenSeams returns the labels that tell a machine's series apart, and that a plan's groups do not. The scan
 // would reduce the readings of such series together. p may be nil.
 func (c *compiler) hiddenSeams(p *plan, s scope) []string {
-	if p == nil || p.over == "" || p.across == "" {
+	if p == nil || c.inPart || p.over == "" || p.across == "" {
 		return nil
 	}
 	span := (&leaf{plan: p, scope: s}).span(c.At)

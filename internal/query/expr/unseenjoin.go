@@ -16,7 +16,7 @@ func (m matching) joinSeries(many, one vector, steps int) (vector, error) {
 	by := joiningBy(m.VectorMatching)
 	listed, hidden := one.parted()
 	groups, index := by.split(listed)
-	if err := checkOneSide(groups, many, steps); err != nil {
+	if err := m.checkOneSide(groups, many, steps); err != nil {
 		return nil, err
 	}
 	needed := by.set().Or(points.Only(m.Include...))
@@ -45,9 +45,9 @@ func (m matching) joinSeries(many, one vector, steps int) (vector, error) {
 	if err := m.reserve(0, pairs, steps); err != nil {
 		return nil, err
 	}
-	rows, refuses := make([]vector, len(many)), many.anyCertain(steps)
+	rows := make([]vector, len(many))
 	err = m.inRuns(len(many), steps*(1+pairs/max(len(many), 1))+labelPoints, func(from, to int) error {
-		j := joiner{matching: m, matched: by.set(), refuses: refuses, builder: labels.NewBuilder(labels.EmptyLabels())}
+		j := joiner{matching: m, matched: by.set(), builder: labels.NewBuilder(labels.EmptyLabels())}
 		for i := from; i < to; i++ {
 			partners := slices.Clip(own[i])
 			for _, k := range met[i] {
@@ -65,15 +65,6 @@ func (m matching) joinSeries(many, one vector, steps int) (vector, error) {
 	return slices.Concat(rows...).merged()
 }
 
-// anyCertain tells, for each step, whether some series certainly has a point.
-func (v vector) anyCertain(steps int) []bool {
-	certain := make([]bool, steps)
-	for step := range certain {
-		certain[step] = v.firstCertain(step) >= 0
-	}
-	return certain
-}
-
 // firstCertain returns the index of the first series that certainly has a point at a step, or -1.
 func (v vector) firstCertain(step int) int {
 	for i := range v {
@@ -88,12 +79,11 @@ func (v vector) firstCertain(step int) int {
 type joiner struct {
 	matching
 	matched points.Names
-	// refuses has the steps at which [checkOneSide] would refuse a second partner. Only there may bounds leave one out.
-	refuses []bool
 	builder *labels.Builder
 }
 
-// join returns the results of a series. So many of its partners, which come first, certainly have its key.
+// join returns the results of a series. So many of its partners, which come first, certainly have its key. Two partners at once
+// would be an error, and the bounds are for the cases without that.
 func (j *joiner) join(s *Series, partners vector, own int) (rows vector) {
 	var chosen, before []*Series
 	row := 0
@@ -102,7 +92,11 @@ func (j *joiner) join(s *Series, partners vector, own int) (rows vector) {
 			continue
 		}
 		possible := partners
-		if sure := partners[:own].firstCertain(step); sure >= 0 && j.refuses[step] {
+		switch sure := partners[:own].firstCertain(step); {
+		case sure < 0:
+		case partners[sure+1:own].firstCertain(step) >= 0:
+			continue
+		default:
 			possible = partners[sure : sure+1]
 		}
 		var result bounds.Point
@@ -120,7 +114,7 @@ func (j *joiner) join(s *Series, partners vector, own int) (rows vector) {
 			continue
 		}
 		if !slices.Equal(chosen, before) {
-			rows, row = rows.with(j.headOf(s, chosen), len(s.Points))
+			rows, row = j.with(rows, j.headOf(s, chosen), len(s.Points))
 			before, chosen = chosen, before
 		}
 		rows[row].Points[step] = result
@@ -132,13 +126,13 @@ func (j *joiner) join(s *Series, partners vector, own int) (rows vector) {
 }
 
 // with returns a few series among which one is like a head, and where that is.
-func (v vector) with(head Series, steps int) (vector, int) {
+func (j *joiner) with(v vector, head Series, steps int) (vector, int) {
 	for i := range v {
 		if slices.Equal(everyLabel.keyOf(nil, v[i]), everyLabel.keyOf(nil, head)) {
 			return v, i
 		}
 	}
-	head.Points = make([]bounds.Point, steps)
+	head.Points = j.absentPoints(steps)
 	if head.isUnseen() {
 		head.unseen.most = make([]float64, steps)
 	}

@@ -9,8 +9,10 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // vector is the value of a part of an expression. No two of its series have the same labels. Whoever
@@ -50,18 +52,64 @@ func (v vector) withoutAbsent() vector {
 
 // hold sets the memory that the evaluation has on its request's account.
 func (e *evaluation) hold(bytes int64) error {
-	if bytes < e.held {
+	var err error
+	switch {
+	case e.team != nil:
+		err = e.payOnReplica(bytes)
+	case bytes < e.held:
 		memory.Shrink(e.ctx, e.held-bytes)
-	} else if err := memory.Grow(e.ctx, bytes-e.held); err != nil {
-		return err
+	default:
+		err = memory.Grow(e.ctx, bytes-e.held)
 	}
-	e.held = bytes
-	return nil
+	if err == nil {
+		e.held = bytes
+	}
+	return err
+}
+
+// payOnReplica does not wait for room. What one batch could never hold, the asked node may still cut by time.
+func (e *evaluation) payOnReplica(bytes int64) error {
+	if bytes <= e.paid {
+		return nil
+	}
+	more := max(bytes-e.paid, e.paid/4)
+	err := e.team.Memory.TryGrow(more)
+	if wire.HasCode(err, wire.CodeTooLarge) {
+		return query.NotInParts("some machines need too much memory")
+	}
+	if err == nil {
+		e.paid += more
+	}
+	return err
+}
+
+// roomFor returns memory for some points, which may hold anything.
+func (e *evaluation) roomFor(steps int) []bounds.Point {
+	if steps > len(e.arena) {
+		return make([]bounds.Point, steps)
+	}
+	room := e.arena[:steps:steps]
+	e.arena = e.arena[steps:]
+	return room
+}
+
+// absentPoints returns so many.
+func (e *evaluation) absentPoints(steps int) []bounds.Point {
+	if steps > len(e.arena) {
+		return make([]bounds.Point, steps)
+	}
+	room := e.roomFor(steps)
+	clear(room)
+	return room
 }
 
 // reserve makes room for more series of a vector that has some already.
 func (e *evaluation) reserve(had, more, steps int) error {
-	if points := float64(had+more) * float64(steps); points > maxPoints {
+	switch points := float64(had+more) * float64(steps); {
+	case points <= maxPoints:
+	case e.team != nil:
+		return query.NotInParts("some machines have too many points")
+	default:
 		return errPoints(points)
 	}
 	return e.hold(e.held + int64(more)*(seriesBytes+pointBytes*int64(steps)))
@@ -74,7 +122,7 @@ func (e *evaluation) newVector(series, steps int) (vector, error) {
 		return nil, err
 	}
 	v := make(vector, series)
-	return v, e.each(series, steps, func(i int) { v[i].Points = make([]bounds.Point, steps) })
+	return v, e.each(series, steps, func(i int) { v[i].Points = e.absentPoints(steps) })
 }
 
 // each calls do for n items of so many points.
@@ -89,7 +137,7 @@ func (e *evaluation) each(n, points int, do func(i int)) error {
 
 // inRuns works on n items of so many points, in the asker's share of the cores. do must not wait.
 func (e *evaluation) inRuns(n, points int, do func(from, to int) error) error {
-	if n*points <= pointsInTask/16 {
+	if n*points <= pointsInTask/16 || e.team != nil {
 		if err := e.ctx.Err(); err != nil {
 			return err
 		}

@@ -14,16 +14,16 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Job is one replica's share of a question.
+// Job is the work on a question for some tasks: all that a replica has, or those of one batch.
 type Job struct {
 	*Question
 	Tasks []Task
-	Cost  time.Duration
 	// Reads is the time for which their sources must be open.
 	Reads model.Span
 
-	memory             level.Memory
-	rows, listed, work atomic.Int64
+	team         *Team
+	memory       level.Memory
+	rows, listed atomic.Int64
 	// lacking is nil unless the question reports holes.
 	lacking Steps
 
@@ -36,12 +36,6 @@ type Job struct {
 	lastKey []byte
 }
 
-// Task is some sources of one shard, in the order of their ids. Either all are targets, or none.
-type Task struct {
-	Shard   int
-	Sources []catalog.Source
-}
-
 // The rough processor times for a series, a sample and a point. Only a replica knows how many series a target has.
 const (
 	seriesCost, sampleCost, pointCost = time.Microsecond, 3 * time.Nanosecond, 20 * time.Nanosecond
@@ -51,9 +45,12 @@ const (
 
 // Cost estimates the processor time for some sources, by the first. One with a fine period mostly skips slots.
 func (q *Question) Cost(sources []catalog.Source) time.Duration {
-	s := sources[0]
+	return q.costOf(&sources[0]) * time.Duration(len(sources))
+}
+
+func (q *Question) costOf(s *catalog.Source) time.Duration {
 	if q.seeksOwn() { // which mostly ends at the sieve
-		return seriesCost * time.Duration(1+min(q.Range().Length()/model.Day, 400)) * time.Duration(len(sources))
+		return seriesCost * time.Duration(1+min(q.Range().Length()/model.Day, 400))
 	}
 	slots := min(q.Range().Length(), 400*model.Day) / max(s.Period, s.Interval, int64(wire.Second))
 	if q.Lists() {
@@ -63,64 +60,26 @@ func (q *Question) Cost(sources []catalog.Source) time.Duration {
 	if s.Target != nil {
 		cost *= usualSeries
 	}
-	return cost * time.Duration(len(sources))
+	return cost
 }
 
-// NewJob cuts the sources that a replica has into tasks. The memory grows by what they hold.
-func NewJob(q *Question, selected []catalog.Selected, metricName func(uint32) string, memory level.Memory) *Job {
-	j, span := &Job{Question: q, Reads: q.Range(), memory: memory, keys: map[string]bool{}}, q.Range()
+// NewJob returns that of a question, for some of its tasks.
+func (t *Team) NewJob(q *Question, tasks []Task) *Job {
+	j := &Job{Question: q, Tasks: tasks, Reads: q.Range(), team: t, memory: t.Memory, keys: map[string]bool{}}
 	if q.ReportsHoles {
 		j.lacking = make(Steps, q.Buckets)
 	}
-	type kind struct {
-		shard  int
-		metric uint32 // of streams
-	}
-	byKind := map[kind][]catalog.Source{}
-	for _, in := range selected {
-		k := kind{shard: in.Slice.Shard}
-		if in.Sources[0].Target == nil {
-			k.metric = in.Sources[0].Metric
-		}
-		sources := slices.Grow(byKind[k], len(in.Sources))
-		for _, s := range in.Sources {
-			if s.Start < span.To && s.HeldTo() > span.From {
-				sources = append(sources, s)
-			}
-			if s.Target != nil && q.Function == Level { // see [Worker.standAt]
-				j.Reads.From = min(j.Reads.From, max(span.From-s.Period, 0))
+	for i := 0; i < len(tasks) && q.Function == Level; i++ {
+		for _, s := range tasks[i].Sources {
+			if s.Target != nil { // see [Worker.standAt]
+				j.Reads.From = min(j.Reads.From, max(q.Range().From-s.Period, 0))
 			}
 		}
-		byKind[k] = sources
-	}
-	for k, sources := range byKind {
-		j.divide(k.shard, sources, metricName)
 	}
 	return j
 }
 
-func byID(a, b catalog.Source) int { return cmp.Compare(a.ID, b.ID) }
-
-// divide adds tasks, each of which has all the terms of its sources.
-func (j *Job) divide(shard int, sources []catalog.Source, metricName func(uint32) string) {
-	slices.SortFunc(sources, byID)
-	task, cost := Task{Shard: shard}, time.Duration(0)
-	all := chains(sources, metricName)
-	for k, chain := range all {
-		for _, i := range chain {
-			task.Sources, cost = append(task.Sources, sources[i]), cost+j.Question.Cost(sources[i:i+1])
-		}
-		full := cost >= taskCost && (sources[0].Target != nil || len(task.Sources)%streamsTogether == 0 || cost >= 20*taskCost)
-		if full || k == len(all)-1 {
-			slices.SortFunc(task.Sources, byID)
-			j.Tasks, j.Cost = append(j.Tasks, task), j.Cost+cost
-			task.Sources, cost = nil, 0
-		}
-	}
-}
-
-// streamsTogether is how many the store decodes at once.
-const streamsTogether = 64
+func (j *Job) spend(work time.Duration) error { return j.team.Spend(work) }
 
 // chains returns the indexes of the sources that may give the same series one after another: the terms of a stream that have
 // the same labels, or those of a target at one site, with its additions and uncounted tails. Each chain is in time order.
@@ -168,18 +127,6 @@ func withLabel(sorted []catalog.Label, name, value string) []catalog.Label {
 		return sorted
 	}
 	return slices.Insert(sorted, at, catalog.Label{Name: name, Value: value})
-}
-
-// maxWork is how much processor time a replica may expect to spend on a question.
-const maxWork = 20 * time.Second
-
-// spend notes work that is about to be done, and refuses it past the limit.
-func (j *Job) spend(work time.Duration) error {
-	if j.work.Add(int64(work)) > int64(maxWork) {
-		return wire.TooLargef("the selector of %.200s needs the work of over %d samples on one node: "+
-			"match fewer series, shorten the range, or lengthen the step", j.Metrics, int64(maxWork/sampleCost))
-	}
-	return nil
 }
 
 // meet notes the key of a group or of a list's row, and refuses one too many.

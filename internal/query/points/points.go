@@ -54,6 +54,9 @@ type Question struct {
 	Cuts bool
 	// Only limits the answer to a part. The asked node sees to that, so it does not travel.
 	Only Part
+	// Take, unless it is nil, gets each series in place of the reply. That is for a [Program]. It keeps no argument.
+	// For an unseen series, most says how many that stands for at a step.
+	Take func(row Row, points []bounds.Point, most func(step int) float64) error
 }
 
 // Part says which rows of a selector are wanted.

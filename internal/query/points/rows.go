@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -29,6 +30,24 @@ func appendKey(b []byte, all []catalog.Label, kept, open Names) []byte {
 			b = appendLabel(b, l)
 		}
 	}
+	return appendOpen(b, open)
+}
+
+// AppendKey appends the key of a row that has some labels, and some that are open.
+func AppendKey(b []byte, set labels.Labels, open Names) []byte {
+	set.Range(func(l labels.Label) { b = appendText(appendText(b, l.Name), l.Value) })
+	return appendOpen(b, open)
+}
+
+// AppendRow appends a row to a reply.
+func AppendRow(reply, key, data []byte) []byte {
+	return codec.AppendSized(codec.AppendSized(reply, key), data)
+}
+
+// Data returns what each replica, or each of its tasks, has sent for the row.
+func (r Row) Data() [][]byte { return r.parts }
+
+func appendOpen(b []byte, open Names) []byte {
 	if open.IsEmpty() {
 		return b
 	}
@@ -51,7 +70,7 @@ func (r Row) Labels(b *labels.ScratchBuilder) (_ labels.Labels, open Names) {
 	b.Reset()
 	in := codec.Reader{B: r.key}
 	for name := in.Sized(); len(name) > 0; name = in.Sized() {
-		b.Add(string(name), string(in.Sized()))
+		b.Add(borrowed(name), borrowed(in.Sized()))
 	}
 	open.AllBut = in.Byte() != 0
 	for len(in.B) > 0 && in.Err() == nil {
@@ -59,6 +78,9 @@ func (r Row) Labels(b *labels.ScratchBuilder) (_ labels.Labels, open Names) {
 	}
 	return b.Labels(), open
 }
+
+// borrowed returns some bytes as text, for a builder that copies it.
+func borrowed(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // KeyBytes is about the size of its labels.
 func (r Row) KeyBytes() int64 { return int64(len(r.key)) }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
@@ -88,7 +87,7 @@ func (w *Worker) IsSmall() bool {
 }
 
 func (w *Worker) write(key, data []byte) error {
-	w.out = codec.AppendSized(codec.AppendSized(w.out, key), data)
+	w.out = AppendRow(w.out, key, data)
 	return w.pay(&w.paid, int64(len(w.out)))
 }
 
@@ -205,6 +204,13 @@ func (w *Worker) addPoints(crowd hidden) error {
 		return nil
 	case w.Tally:
 		return w.tallyPoints(crowd)
+	case w.Take != nil && crowd == nil:
+		return w.Take(Row{key: w.key}, w.points, nil)
+	case w.Take != nil:
+		return w.Take(Row{key: w.key}, w.points, func(step int) float64 {
+			most, _ := crowd(step)
+			return most
+		})
 	}
 	w.data = w.data[:0]
 	for i, p := range w.points {

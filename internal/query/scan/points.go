@@ -2,8 +2,10 @@ package scan
 
 import (
 	"context"
-	"slices"
+	"errors"
+	"sync/atomic"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
@@ -11,33 +13,66 @@ import (
 
 var pointWorkers = sched.Rooms[points.Worker]{Keep: (*points.Worker).IsSmall}
 
-// ScanPoints returns the rows of the input's streams and targets, in a buffer that package buffers has lent.
-func (sc *Scanner) ScanPoints(ctx context.Context, q *points.Question, in *Input) ([]byte, error) {
-	job := points.NewJob(q, slices.Concat(in.Selected, in.Targets), in.Inventory.MetricName, in.Memory)
-	for i := 0; i < len(job.Tasks) && q.Function == points.Level; i++ {
-		for j := range job.Tasks[i].Sources {
-			if err := checkHeld(q.Range().From, q.Range().From-job.Reads.From, &job.Tasks[i].Sources[j], in.Inventory); err != nil {
+// ScanPoints returns the rows of some streams and targets, in a buffer that package buffers has lent.
+func (sc *Scanner) ScanPoints(ctx context.Context, q *points.Question, selected []catalog.Selected, in *Input) ([]byte, error) {
+	team := points.NewTeam([]*points.Question{q}, [][]catalog.Selected{selected}, in.Memory)
+	var tasks []points.Task
+	for _, batch := range team.Batches {
+		tasks = append(tasks, batch[0]...)
+	}
+	job := team.NewJob(q, tasks)
+	return sc.runTasks(ctx, &scan{Input: in}, &reply{prefix: in.Prefix}, len(tasks), team.Cost, func(i int, w *worker) (err error) {
+		w.out, err = w.addPoints(ctx, w.out, job, &tasks[i], in)
+		return err
+	})
+}
+
+// ScanProgram is ScanPoints for a program, which asks the questions of a team.
+func (sc *Scanner) ScanProgram(ctx context.Context, program points.Program, team *points.Team, in *Input) ([]byte, error) {
+	var finished atomic.Int64
+	return sc.runTasks(ctx, &scan{Input: in}, &reply{prefix: in.Prefix}, len(team.Batches), team.Cost, func(i int, w *worker) (err error) {
+		w.out, err = program.Run(ctx, w.out, func(index int, q *points.Question) (rows []byte, err error) {
+			if q.Range().Intersect(team.Questions[index].Range()) != q.Range() {
+				return nil, errors.New("a program asks about time for which nothing was selected")
+			}
+			job := team.NewJob(q, team.Batches[i][index])
+			for k := 0; k < len(job.Tasks) && err == nil; k++ {
+				rows, err = w.addPoints(ctx, rows, job, &job.Tasks[k], in)
+			}
+			return rows, err
+		})
+		if err == nil && int(finished.Add(1)) == len(team.Batches) {
+			w.out, err = program.Finish(w.out)
+		}
+		return err
+	})
+}
+
+// addPoints appends the rows that a task of a job completes.
+func (w *worker) addPoints(ctx context.Context, out []byte, job *points.Job, task *points.Task, in *Input) ([]byte, error) {
+	run := func() error {
+		return pointWorkers.With(func(own *points.Worker) (err error) {
+			open := points.Input{Sources: task.Sources, Reader: &w.reader, Levels: w.levels.Sources, MetricName: in.Inventory.MetricName, HorizonOf: in.Inventory.HorizonOf}
+			out, err = own.Run(ctx, out, job, open)
+			return err
+		})
+	}
+	if job.Function == points.Level {
+		for i := range task.Sources {
+			err := checkHeld(job.Range().From, job.Range().From-job.Reads.From, &task.Sources[i], in.Inventory)
+			if err != nil {
 				return nil, err
 			}
 		}
+		s := &scan{Question: &Question{Grid: model.Grid{Span: job.Reads}}, Input: in}
+		err := s.withLevels(ctx, in.Shards[task.Shard], task.Sources, w, run)
+		return out, err
 	}
-	s := &scan{Question: &Question{Grid: model.Grid{Span: job.Reads}}, Input: in}
-	return sc.runTasks(ctx, s, &reply{prefix: in.Prefix}, len(job.Tasks), job.Cost, func(i int, w *worker) error {
-		task := &job.Tasks[i]
-		run := func() error {
-			return pointWorkers.With(func(own *points.Worker) (err error) {
-				open := points.Input{Sources: task.Sources, Reader: &w.reader, Levels: w.levels.Sources, MetricName: in.Inventory.MetricName, HorizonOf: in.Inventory.HorizonOf}
-				w.out, err = own.Run(ctx, w.out, job, open)
-				return err
-			})
-		}
-		if q.Function == points.Level {
-			return s.withLevels(ctx, in.Shards[task.Shard], task.Sources, w, run)
-		}
-		if err := w.open(in.Shards[task.Shard], task.Sources, s.Span); err != nil {
-			return err
-		}
-		defer w.close()
-		return run()
-	})
+	err := w.open(in.Shards[task.Shard], task.Sources, job.Reads)
+	if err != nil {
+		return nil, err
+	}
+	defer w.close()
+	err = run()
+	return out, err
 }

@@ -65,6 +65,36 @@ func ReadPoint(r *codec.Reader) (p Point) {
 	return p
 }
 
+// AppendPoints appends each of some points.
+func AppendPoints(b []byte, points []Point) []byte {
+	for i := range points {
+		switch p := &points[i]; {
+		case p.Presence == Absent:
+			b = append(b, 0)
+		case p.Missing == 0 && p.isPlain():
+			b = AppendFloat(append(b, byte(p.Presence)), p.Lower)
+		default:
+			b = p.Append(b)
+		}
+	}
+	return b
+}
+
+// ReadPoints undoes [AppendPoints].
+func ReadPoints(r *codec.Reader, points []Point) {
+	for i := range points {
+		switch b := r.B; {
+		case len(b) > 0 && b[0] == 0:
+			points[i], r.B = Point{}, b[1:]
+		case len(b) > 8 && b[0] == byte(Certain):
+			points[i], r.B = Point{}, b[9:]
+			points[i].Set(math.Float64frombits(binary.LittleEndian.Uint64(b[1:])), 0)
+		default:
+			points[i] = ReadPoint(r)
+		}
+	}
+}
+
 // appendBeside appends a number as its distance from another, which mostly is a few last digits.
 func appendBeside(b []byte, v, other float64) []byte {
 	return binary.AppendVarint(b, int64(math.Float64bits(v)-math.Float64bits(other)))

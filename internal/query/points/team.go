@@ -1,0 +1,146 @@
+package points
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Team is one replica's share of some questions, cut into batches of whole machines. A machine lives on one shard, so a batch has
+// all that an operator needs which stays within a machine.
+type Team struct {
+	Questions []*Question
+	// Batches have the tasks of each question.
+	Batches [][][]Task
+	Cost    time.Duration
+	// Memory grows by what the work holds.
+	Memory level.Memory
+
+	work atomic.Int64
+}
+
+// Task is some sources of one shard, in the order of their ids. Either all are targets, or all are streams of one metric.
+type Task struct {
+	Shard   int
+	Sources []catalog.Source
+}
+
+// Program evaluates operators on the series of a team's batches. It is safe for concurrent use.
+type Program interface {
+	// Run appends the rows that a batch completes.
+	Run(ctx context.Context, out []byte, ask Asker) ([]byte, error)
+	// Finish appends the other rows, once every batch has run.
+	Finish(out []byte) ([]byte, error)
+}
+
+// Asker returns the reply to a question about a batch. The question has the sources and the range of the team's with some index.
+type Asker func(index int, q *Question) (reply []byte, _ error)
+
+// Concerns tells whether a source has a say in the question's range.
+func (q *Question) Concerns(s *catalog.Source) bool {
+	span := q.Range()
+	return s.Start < span.To && s.HeldTo() > span.From
+}
+
+// streamsTogether is how many the store decodes at once.
+const streamsTogether = 64
+
+// member is a machine of a team.
+type member struct {
+	shard, batch int
+	// first is a source of it. Machines with neighbouring sources are stored together.
+	first *catalog.Source
+	cost  time.Duration
+}
+
+// NewTeam takes the sources that a replica has for each question.
+func NewTeam(questions []*Question, selected [][]catalog.Selected, memory level.Memory) *Team {
+	t := &Team{Questions: questions, Memory: memory}
+	eachSource := func(visit func(question, shard int, s *catalog.Source)) {
+		for k, q := range questions {
+			for _, in := range selected[k] {
+				for i := range in.Sources {
+					if q.Concerns(&in.Sources[i]) {
+						visit(k, in.Slice.Shard, &in.Sources[i])
+					}
+				}
+			}
+		}
+	}
+	var members []member
+	var owners []int // of each source
+	type seat struct {
+		shard   int
+		machine string
+	}
+	places := map[seat]int{}
+	eachSource(func(question, shard int, s *catalog.Source) {
+		place, known := places[seat{shard, s.Machine.Name}]
+		if !known {
+			place, members = len(members), append(members, member{shard: shard, first: s})
+			places[seat{shard, s.Machine.Name}] = place
+		}
+		members[place].cost += questions[question].costOf(s)
+		owners = append(owners, place)
+	})
+	t.makeBatches(members)
+	eachSource(func(question, shard int, s *catalog.Source) {
+		tasks := &t.Batches[members[owners[0]].batch][question]
+		i := slices.IndexFunc(*tasks, func(task Task) bool { return isAlike(&task.Sources[0], s) })
+		if i < 0 {
+			i, *tasks = len(*tasks), append(*tasks, Task{Shard: shard})
+		}
+		(*tasks)[i].Sources, owners = append((*tasks)[i].Sources, *s), owners[1:]
+	})
+	for _, batch := range t.Batches {
+		for _, tasks := range batch {
+			for _, task := range tasks {
+				slices.SortFunc(task.Sources, func(a, b catalog.Source) int { return cmp.Compare(a.ID, b.ID) })
+			}
+		}
+	}
+	return t
+}
+
+func isAlike(a, b *catalog.Source) bool {
+	return a.Target != nil && b.Target != nil || a.Target == nil && b.Target == nil && a.Metric == b.Metric
+}
+
+// makeBatches gives each member its batch, which has no task yet.
+func (t *Team) makeBatches(members []member) {
+	inOrder := make([]*member, len(members))
+	for i := range members {
+		inOrder[i] = &members[i]
+	}
+	slices.SortFunc(inOrder, func(a, b *member) int {
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.first.ID, b.first.ID))
+	})
+	var cost time.Duration
+	size := 0
+	for i, m := range inOrder {
+		m.batch, cost, size = len(t.Batches), cost+m.cost, size+1
+		full := cost >= taskCost && (m.first.Target != nil || size%streamsTogether == 0 || cost >= 20*taskCost)
+		if full || i == len(inOrder)-1 || inOrder[i+1].shard != m.shard {
+			t.Batches, t.Cost = append(t.Batches, make([][]Task, len(t.Questions))), t.Cost+cost
+			cost, size = 0, 0
+		}
+	}
+}
+
+// maxWork is how much processor time a replica may expect to spend on a part of an expression.
+const maxWork = 20 * time.Second
+
+// Spend notes work that is about to be done, and refuses it past the limit.
+func (t *Team) Spend(work time.Duration) error {
+	if t.work.Add(int64(work)) > int64(maxWork) {
+		return wire.TooLargef("the selector of %.200s needs the work of over %d samples on one node: "+
+			"match fewer series, shorten the range, or lengthen the step", t.Questions[0].Metrics, int64(maxWork/sampleCost))
+	}
+	return nil
+}
