@@ -57,6 +57,8 @@ type Config struct {
 	MachineUptime func() steady.Micros
 	// KernelClock, if set, tells whether a time service keeps the wall clock.
 	KernelClock kernelclock.Reader
+	// NoPrograms leaves all operators of an expression to the asked node. It is for tests that compare both ways.
+	NoPrograms bool
 	// TidyEvery replaces the minutes that pass between checkpoints, and before expiry relies on a snapshot
 	// of the inventory. It is for tests in which days pass within seconds.
 	TidyEvery time.Duration

@@ -190,10 +190,14 @@ func (n *Node) assemble() (err error) {
 	}
 	n.ingest.SetInventory(n.keeper)
 	n.ledger = usage.NewLedger(cfg.Name, cfg.SlowQuestion, n.log)
+	programs := expr.NewProgram
+	if cfg.NoPrograms {
+		programs = nil
+	}
 	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
 		Asked: n.ingest.NoteQuestion, Worked: n.ledger.Worked, Now: n.keeper.Now, Connections: cfg.maxConnections(),
-		Programs: expr.NewProgram,
+		Programs: programs,
 	})
 	n.reads.Waiting = n.queries.DiskWait
 	n.queries.OnStarved(n.ingest.NoteStarved)

@@ -25,10 +25,14 @@ func over(r v1.Range, expr string) wire.Expression {
 	return wire.Expression{Expr: expr, From: r.Start.UnixMilli(), To: r.End.UnixMilli(), Step: wire.Duration(r.Step.Milliseconds())}
 }
 
+func drawnExpressions() int {
+	n, _ := strconv.Atoi(cmp.Or(os.Getenv("LACUNA_EXPRESSIONS"), "120"))
+	return n
+}
+
 // onSeries draws expressions, and adds those that only series can answer.
 func onSeries(random *rand.Rand) []string {
-	n, _ := strconv.Atoi(cmp.Or(os.Getenv("LACUNA_EXPRESSIONS"), "120"))
-	w := writer{random}
+	n, w := drawnExpressions(), writer{random}
 	drawn := []string{
 		`{site="bern"}`, `{__name__=~"lo.*|wait_.*",le!="2"}`, `count by (__name__) ({__name__=~"load|wait_bucket"})`,
 		`sum by (site) (rate({__name__=~"lo.+"}[3m]))`, `-{__name__=~"w.*"}`, `max by (le) ({job="one"})`,

@@ -96,6 +96,8 @@ type compiler struct {
 	// marks has what [compiler.marksOf] has found, and inPart tells that the part in hand is for the replicas.
 	marks  map[parser.Expr]marks
 	inPart bool
+	// keptBack has what the replicas would evaluate, had an attempt not failed. Its leaves still ask what theirs would.
+	keptBack map[parser.Node]bool
 	// defaults is nil until a subquery needs its resolution.
 	defaults *defaults
 	err      error
@@ -110,7 +112,8 @@ type compiledSelector struct {
 func (e *evaluation) newCompiler() *compiler {
 	return &compiler{
 		evaluation: e, uses: map[string]int{}, counted: map[parser.Expr]bool{},
-		selectors: map[*labels.Matcher]*compiledSelector{}, prunings: map[parser.Expr]pruning{}, marks: map[parser.Expr]marks{},
+		selectors: map[*labels.Matcher]*compiledSelector{}, prunings: map[parser.Expr]pruning{},
+		marks: map[parser.Expr]marks{}, keptBack: map[parser.Node]bool{},
 	}
 }
 
@@ -231,6 +234,7 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 		if p.across == "" {
 			p.pruning = c.prunings[e]
 		}
+		p.decodes = c.inPart || c.keptBack[e] && p.function() != ""
 		return c.scanned(p, s)
 	}
 	switch e := e.(type) {

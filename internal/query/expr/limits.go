@@ -202,7 +202,8 @@ func (p *program) cost(whole Instants, nodes float64) (all cost) {
 		if l.part != nil {
 			sharing = nodes
 		}
-		all.points, all.scanned = max(all.points, series*steps*l.travelling()), all.scanned+c.scanned
+		const inBatch = 16 // series that a replica has at once, at least
+		all.points, all.scanned = max(all.points, max(series*l.travelling(), min(series, inBatch))*steps), all.scanned+c.scanned
 		all.visits, all.readings = all.visits+(c.visits+series*visits)/sharing, all.readings+c.readings/sharing
 	}
 	return all

@@ -8,6 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // This file finds the parts of an expression that stay within a machine: their result is the same whether they are evaluated for
@@ -107,18 +108,16 @@ func (c *compiler) marksOfSeries(p *plan) marks {
 	return machineMark | instanceMark | siteMark
 }
 
-// fewReadings is about how many a replica decodes while the asked node receives one cell of a native question, and works on it.
-const fewReadings = 32
+// longestDecoded is the most time for each point of a stream whose readings the replicas decode. Beyond that a native question
+// is quicker, though all its cells travel.
+const longestDecoded = int64(20 * wire.Minute)
 
-// hasFewReadings tells whether the streams of a plan have few for each point. A native question need not decode them.
+// hasFewReadings tells whether the streams of a plan have few for each point. It does not go by their periods: the replicas'
+// bounds can be narrower than a native question's, and a new machine must not widen an answer.
 func (c *compiler) hasFewReadings(p *plan, s scope) bool {
 	at, _ := s.when(c.At)
 	from, to := p.span(p.of(at))
-	selection, err := c.selection(p.Selector)
-	c.fail(err)
-	return len(selection) > 0 && !slices.ContainsFunc(selection, func(in catalog.Selected) bool {
-		return (to-from)/spacing(in.Sources[0].Stream) > fewReadings*int64(at.Count)
-	})
+	return from >= 0 && to-from <= longestDecoded*int64(at.Count)
 }
 
 // hasIdleTargets tells whether an aggregation is a mean of streams beside targets that begin later. Only the asked node knows that;

@@ -68,13 +68,20 @@ type remarks struct {
 
 // sendsParts tells whether the replicas may be given operators, and several leaves at once.
 func (c *compiler) sendsParts() bool {
-	return !c.inPart && !c.notInParts && c.holes != guessHoles && c.Inventory.Current().Features >= placement.DatedFeatures
+	return !c.inPart && c.holes != guessHoles && c.Inventory.Current().Features >= placement.DatedFeatures
 }
 
 // partOf compiles an expression for the replicas. It returns nil if they cannot evaluate it, or if it is only a leaf.
 func (c *compiler) partOf(e parser.Expr, s scope, end ending) *part {
 	e = Unwrap(e)
-	if !c.sendsParts() || c.overflowed || c.manyNames || !c.marksOf(e, s).tellMachinesApart() || !end.reduces() && c.isOneLeaf(e, s) {
+	if !c.sendsParts() || !c.marksOf(e, s).tellMachinesApart() || !end.reduces() && c.isOneLeaf(e, s) {
+		return nil
+	}
+	if c.notInParts || c.overflowed || c.manyNames {
+		parser.Inspect(e, func(node parser.Node, _ []parser.Node) error {
+			c.keptBack[node] = true
+			return nil
+		})
 		return nil
 	}
 	how := c.prunings[e]
@@ -116,7 +123,7 @@ func (c *compiler) isOneLeaf(e parser.Expr, s scope) bool {
 // addLeaf notes a leaf. The request for all parts takes it too, if the replicas answer it and its question needs no parameter.
 func (c *compiler) addLeaf(l *leaf, travels bool) {
 	c.leaves = append(c.leaves, l)
-	if !travels || l.scope.sampled || !c.sendsParts() {
+	if !travels || l.scope.sampled || c.notInParts || !c.sendsParts() {
 		return
 	}
 	i := slices.IndexFunc(c.parts, func(p *part) bool {
