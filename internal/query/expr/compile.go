@@ -85,7 +85,8 @@ type compiler struct {
 	*evaluation
 	program
 	// uses counts the leaves that ask each native question.
-	uses map[string]int
+	uses          map[string]int
+	selectorCount int
 	// selectors has what is known of each, by its first matcher. Every operator above a selector may ask, and a
 	// regular expression is costly to compile or to select by.
 	selectors map[*labels.Matcher]*compiledSelector
@@ -111,7 +112,7 @@ type compiledSelector struct {
 
 func (e *evaluation) newCompiler() *compiler {
 	return &compiler{
-		evaluation: e, uses: map[string]int{}, counted: map[parser.Expr]bool{},
+		evaluation: e, selectorCount: len(parser.ExtractSelectors(e.Expr)), uses: map[string]int{}, counted: map[parser.Expr]bool{},
 		selectors: map[*labels.Matcher]*compiledSelector{}, prunings: map[parser.Expr]pruning{},
 		marks: map[parser.Expr]marks{}, keptBack: map[parser.Node]bool{},
 	}
@@ -133,9 +134,9 @@ func (c *compiler) selector(matchers []*labels.Matcher) *compiledSelector {
 func (e *evaluation) compile(holes holeRule) (*program, error) {
 	c := e.newCompiler()
 	c.holes = holes
-	if n := len(parser.ExtractSelectors(e.Expr)); n > maxSelectors {
+	if c.selectorCount > maxSelectors {
 		return nil, wire.TooLargef("the expression has %d selectors, limit %d: "+
-			"join them with regular expressions, or split it", n, maxSelectors)
+			"join them with regular expressions, or split it", c.selectorCount, maxSelectors)
 	}
 	c.checkSummed()
 	c.checkOneName()
@@ -234,7 +235,7 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 		if p.across == "" {
 			p.pruning = c.prunings[e]
 		}
-		p.decodes = c.inPart || c.keptBack[e] && p.function() != ""
+		p.decodes = c.inPart || p.function() != "" && (c.keptBack[e] || c.keptBack[windowedSelector(e)])
 		return c.scanned(p, s)
 	}
 	switch e := e.(type) {
