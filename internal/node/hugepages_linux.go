@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,6 +23,7 @@ func (r Resources) preferHugePages() {
 	if strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") || !mayMap(size+size/4) {
 		return
 	}
+	go gatherProgram() // it reads the whole file
 	percent := debug.SetGCPercent(-1)
 	var blocks [][]byte
 	for range size / block {
@@ -31,6 +33,19 @@ func (r Resources) preferHugePages() {
 	runtime.KeepAlive(blocks)
 	debug.FreeOSMemory()
 	debug.SetGCPercent(percent)
+}
+
+// gatherProgram has the kernel put the program's code and constants on huge pages, if it can. A question runs a little of
+// very many functions, each time from cold caches. journal/fixed-cost.md has the gain.
+func gatherProgram() {
+	self, _ := procfs.Self() // without /proc there are no mappings, and nothing is done
+	program, _ := self.Executable()
+	mappings, _ := self.ProcMaps()
+	for _, m := range mappings {
+		if m.Pathname == program && m.Perms.Read && !m.Perms.Write {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.StartAddr, m.EndAddr-m.StartAddr, unix.MADV_COLLAPSE)
+		}
+	}
 }
 
 // mayMap tells whether the system lets the process have so many more bytes of addresses. The runtime dies of a refusal.
