@@ -143,16 +143,33 @@ func countedAs(v float64) counted {
 	}
 }
 
-// isProductOf tells whether short decimals that differ by no more than 2⁻¹⁰⁰ of themselves are equal. Their lowest bits show that.
+// isProductOf tells whether values that differ by no more than 2⁻¹⁰⁰ of themselves are equal. It may fail to see that.
 func (z counted) isProductOf(x, y counted) bool {
-	product, digits := x.digits*y.digits, z.digits
+	if min(x.places, y.places, z.places) < 0 { // a float64 and its rest hold all of the product of two
+		more := max(x.places, 0) + max(y.places, 0) - max(z.places, 0)
+		if more < 0 || more > MaxPlaces {
+			return false
+		}
+		a, b, c := x.numerator(), y.numerator(), z.numerator()
+		product := float64(a * b)
+		return isOrdinary(product) && product == float64(c*tens[more]) && math.FMA(a, b, -product) == math.FMA(c, tens[more], -product)
+	}
+	product, digits := x.digits*y.digits, z.digits // the lowest bits of short decimals show it
 	for range z.places - x.places - y.places {
 		product *= 10
 	}
 	for range x.places + y.places - z.places {
 		digits *= 10
 	}
-	return product == digits && min(x.places, y.places, z.places) >= 0
+	return product == digits
+}
+
+// numerator returns the digits of a short decimal, and any other value as it is.
+func (z counted) numerator() float64 {
+	if z.places < 0 {
+		return z.float
+	}
+	return float64(z.digits)
 }
 
 // settle rounds a product or quotient of x and y, which is v + rest to within 2⁻¹⁰² of itself. That mostly tells its side.

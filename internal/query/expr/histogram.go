@@ -25,28 +25,45 @@ func (c *compiler) histogramQuantile(e *parser.Call, s scope) node {
 		if err := cmp.Or(err, c.reserve(0, len(g.heads), steps)); err != nil {
 			return nil, err
 		}
-		edges := make([][]float64, len(g.groups))
+		edges := make([][]edge, len(g.groups))
 		for i, group := range g.groups {
-			g.heads[i].Points = make([]bounds.Point, steps)
-			for _, s := range group {
-				edges[i] = append(edges[i], edgeOf(s))
-			}
+			g.heads[i].Points, edges[i] = make([]bounds.Point, steps), edgesOf(group)
 		}
 		return g.heads, c.eachColumn(g.groups, steps, func(group, step int, column []bounds.Point) {
 			if !g.hasOwn(group, column) {
 				return
 			}
-			buckets := make([]bounds.Bucket, 0, len(column))
-			for i, p := range column {
-				if p.Presence != bounds.Absent && !g.groups[group][i].isUnseen() {
-					buckets = append(buckets, bounds.Bucket{Edge: edges[group][i], Count: p})
+			const usualBuckets = 24
+			buckets := make([]bounds.Bucket, 0, usualBuckets)
+			for _, e := range edges[group] {
+				if column[e.series].Presence != bounds.Absent {
+					buckets = append(buckets, bounds.Bucket{Edge: e.value, Count: column[e.series]})
 				}
 			}
-			slices.SortStableFunc(buckets, func(a, b bounds.Bucket) int { return cmp.Compare(a.Edge, b.Edge) })
-			_, crowds := g.groups[group].present(step, column)
+			var crowds []bounds.Crowd
+			if len(edges[group]) < len(column) {
+				_, crowds = g.groups[group].present(step, column)
+			}
 			g.heads[group].Points[step] = bounds.HistogramQuantile(share[0].Points[step], buckets, crowds)
 		})
 	}).then(vector.withoutNames)
+}
+
+// edge is the upper edge of the bucket that a series of a group counts.
+type edge struct {
+	value  float64
+	series int
+}
+
+// edgesOf returns the edges of a group's listed series, in order.
+func edgesOf(group vector) (edges []edge) {
+	for i, s := range group {
+		if !s.isUnseen() {
+			edges = append(edges, edge{edgeOf(s), i})
+		}
+	}
+	slices.SortStableFunc(edges, func(a, b edge) int { return cmp.Compare(a.value, b.value) })
+	return edges
 }
 
 // edgeOf returns that of a bucket, or NaN.

@@ -12,17 +12,19 @@ import (
 
 // levelWork is a worker's memory for levels.
 type levelWork struct {
-	stands    []stand // for each bucket
-	holes     []model.Hole
-	runs      []model.Fact
-	times     []float64
-	stretches []model.Stretch
+	stands       []stand // for each bucket
+	holes, ahead []model.Hole
+	runs         []model.Fact
+	times        []float64
+	stretches    []model.Stretch
 }
 
 // stand says which of a chain's readings gives the level at an instant.
 type stand struct {
 	time, missing int64
 	term          int
+	// index, unless it is 0, is that of the time among the chain's.
+	index int32
 	// These are as in a [model.Stretch].
 	held, doubtful, certain bool
 }
@@ -34,24 +36,18 @@ func (w *Worker) clearStands() []stand {
 }
 
 func (w *Worker) findStands() {
-	w.clearStands()
-	if len(w.chain) == 1 && w.isTarget() {
-		w.sweepStands(w.findPlainStands())
-	} else {
-		w.sweepStands(0, w.times)
+	stands, s := w.clearStands(), &w.Levels[w.chain[0]]
+	if len(w.chain) > 1 || !w.isTarget() || s.Hold == 0 || len(w.times) == 0 || w.times[0] < s.Life.From || w.times[len(w.times)-1] >= s.Life.To {
+		w.sweepStands(0, len(stands), w.times)
+		return
 	}
-}
-
-// findPlainStands sets the stands of one target for as long as each instant has a scrape before it, and no hole since that.
-// It returns the first step that is left, and the times that the rest need.
-func (w *Worker) findPlainStands() (step int, _ []int64) {
-	l, s := &w.levels, &w.Levels[w.chain[0]]
-	if s.Hold == 0 || len(w.times) == 0 || w.times[0] < s.Life.From || w.times[len(w.times)-1] >= s.Life.To {
-		return 0, w.times
-	}
-	l.holes = s.Holes(l.holes[:0], w.spanOf(w.chain[0]))
-	holes, times, last := l.holes, w.times, 0
-	for instant := w.Bucket(0).From; step < len(l.stands); step, instant = step+1, instant+w.Step {
+	// An instant is plain if it has a scrape before it, and no hole since that. Only the others need a sweep.
+	const mostSweeps = 8 // each goes through all holes
+	l := &w.levels
+	l.ahead = s.Holes(l.ahead[:0], w.spanOf(w.chain[0]))
+	holes, times, last := l.ahead, w.times, 0
+	oddStep, oddScrape, sweeps := -1, 0, 0 // where the instants that are not plain have begun
+	for step, instant := 0, w.Bucket(0).From; step < len(stands); step, instant = step+1, instant+w.Step {
 		for last+1 < len(times) && times[last+1] <= instant {
 			last++
 		}
@@ -60,13 +56,25 @@ func (w *Worker) findPlainStands() (step int, _ []int64) {
 			holes = holes[1:]
 		}
 		if before > instant || instant >= s.Until || len(holes) > 0 && holes[0].From <= instant {
+			if oddStep < 0 {
+				oddStep, oddScrape = step, last
+			}
+			continue
+		}
+		if oddStep >= 0 && sweeps == mostSweeps {
 			break
 		}
+		if oddStep >= 0 {
+			w.sweepStands(oddStep, step, times[oddScrape:min(last+2, len(times))])
+			oddStep, sweeps = -1, sweeps+1
+		}
 		if instant-before <= s.Hold-s.Period || isHeldLong(times[last:], instant, &s.LevelSource) {
-			l.stands[step] = stand{time: before, held: true}
+			stands[step] = stand{time: before, index: int32(last), held: true}
 		}
 	}
-	return step, times[last:]
+	if oddStep >= 0 {
+		w.sweepStands(oddStep, len(stands), times[oddScrape:])
+	}
 }
 
 // isHeldLong tells whether the first of some scrapes still gives the level at an instant before the second. In the slot of the
@@ -78,12 +86,9 @@ func isHeldLong(times []int64, instant int64, s *model.LevelSource) bool {
 	return instant < model.Floor(times[0], s.Period)+s.Hold
 }
 
-// sweepStands sets the stands from some step on.
-func (w *Worker) sweepStands(first int, times []int64) {
+// sweepStands sets the stands of the steps from one up to another, given the times of the readings around those.
+func (w *Worker) sweepStands(first, after int, times []int64) {
 	l, stands := &w.levels, w.levels.stands
-	if first == len(stands) {
-		return
-	}
 	for k, source := range w.chain {
 		s := &w.Levels[source]
 		n, _ := slices.BinarySearch(times, min(s.Life.To, w.takenOver(k)))
@@ -92,7 +97,7 @@ func (w *Worker) sweepStands(first int, times []int64) {
 		times = times[n:]
 		for j := range l.stretches {
 			from, end := w.Overlapping(l.stretches[j].Span)
-			for i := max(from, first); i < end; i++ {
+			for i := max(from, first); i < min(end, after); i++ {
 				instant := w.Bucket(i).From
 				// A source before that still lives stands until this one's first scrape.
 				isTaken := stands[i].term == k-1 && instant < w.Sources[w.chain[k-1]].End && (stands[i].held || stands[i].doubtful)
@@ -200,8 +205,14 @@ func (w *Worker) limitsOf(term int) scrape.Limits {
 // setLevels sets the worker's points to the levels of a series.
 func (w *Worker) setLevels(times []int64, values []float64) {
 	clear(w.points)
-	at := 0
-	for i, s := range w.levels.stands {
+	at, isWhole := 0, len(times) == len(w.times)
+	for i := range w.levels.stands {
+		s := &w.levels.stands[i]
+		if isWhole && s.index > 0 && times[s.index] == s.time && scrape.IsKnown(values[s.index]) {
+			at = int(s.index)
+			w.points[i].Set(values[at], 0)
+			continue
+		}
 		for s.held && at < len(times) && times[at] < s.time {
 			at++
 		}

@@ -19,6 +19,10 @@ func times(a, b Point) Point {
 		v, side := exact.Product(a.Lower, b.Lower)
 		return a.plainResult(&b, v, side)
 	}
+	if a.isSlightlyOff() && b.Lower == 1 && b.isPlain() { // as in a join that only brings labels
+		least, most := a.widestBounds()
+		return a.result(&b, a.Lower, least, most)
+	}
 	if a.isSlightlyOff() && b.isSlightlyOff() {
 		return endToEnd(&a, &b, exact.Product, b.Lower > 0, a.Lower > 0)
 	}

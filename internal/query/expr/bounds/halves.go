@@ -113,7 +113,7 @@ func (a Aggregator) AddCrowds(halves []Half, points []Point, most []float64) {
 func isMinusZero(v float64) bool { return math.Float64bits(v) == 1<<63 }
 
 func (h *Half) addTerm(p *Point) {
-	h.tally.Add(*p)
+	h.tally.add(p)
 	if !isMinusZero(p.Lower) {
 		h.marks |= lowerIsNoMinusZero
 	}

@@ -42,16 +42,22 @@ func Tallies(name string) bool { return name == "sum" || name == "count" || name
 func (t *Tally) IsEmpty() bool { return t.count == 0 && t.rest == nil }
 
 // Add adds a point that is not absent.
-func (t *Tally) Add(p Point) {
+func (t *Tally) Add(p Point) { t.add(&p) }
+
+func (t *Tally) add(p *Point) {
 	switch {
 	case p.Presence == Possible:
-		t.AddCrowd(Crowd{p, 1}, inf)
+		t.AddCrowd(Crowd{*p, 1}, inf)
 	case p.Missing == 0 && p.isPlain() && finite(p.Lower):
 		t.sum.AddReading(p.Lower)
 		t.count++
 	default:
 		u := t.unsure()
-		u.certain.add(&p, 1, 1)
+		if p.lost && p.isNumber() {
+			u.certain.addRounded(p)
+		} else {
+			u.certain.add(p, 1, 1)
+		}
 		u.certain.count, u.missing = u.certain.count+1, u.missing+p.Missing
 	}
 }
@@ -84,6 +90,23 @@ func (t *terms) add(p *Point, below, above int64) {
 	least, most := p.widestBounds()
 	oddLower, oddUpper := addBound(&t.lower, &t.least, p.Lower, least, below), addBound(&t.upper, &t.most, p.Upper, most, above)
 	t.addOdd(oddLower, oddUpper, p.MayBeNaN)
+}
+
+// addRounded adds one number that has lost something, as most rates have.
+func (t *terms) addRounded(p *Point) {
+	value := exact.Of(p.Lower)
+	t.lower.Include(&value)
+	t.upper.Include(&value)
+	if p.least < p.Lower {
+		t.least.AddReading(p.least)
+	} else {
+		t.least.Include(&value)
+	}
+	if p.most > p.Lower {
+		t.most.AddReading(p.most)
+	} else {
+		t.most.Include(&value)
+	}
 }
 
 // addBound returns a bound that is not finite, and otherwise 0.
@@ -144,14 +167,29 @@ func (t *Tally) Join(o *Tally) {
 }
 
 // Finish returns the aggregation of some name.
-func (t *Tally) Finish(name string) Point {
+func (t *Tally) Finish(name string) (r Point) {
+	switch {
+	case t.rest != nil || t.count == 0:
+	case name == "count":
+		r.Set(float64(t.count), 0)
+		return r
+	case t.lossy == 0:
+		n := int64(t.count)
+		if name == "sum" {
+			n = 1
+		}
+		v, side := t.sum.Figure(n)
+		if finite(v) {
+			r.setNear(v, side)
+			return r
+		}
+	}
 	var u unsure
 	if t.rest != nil {
 		u = *t.rest
 	}
 	u.certain.join(&terms{lower: t.sum, upper: t.sum, least: t.sum, most: t.sum, count: float64(t.count)})
 	certain, all := u.certain.count, u.certain.count+u.possible.count
-	var r Point
 	switch {
 	case all == 0:
 		return Point{}

@@ -1,6 +1,7 @@
 package bounds
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -243,7 +244,9 @@ func (w *Window) doubtful(f WindowFunction) doubtful {
 	d := doubtful{Window: w}
 	least, most := inf, -inf
 	for _, s := range w.Samples {
-		least, most = min(least, s.F), max(most, s.F)
+		if !(s.F >= least && s.F <= most) || s.F == 0 && math.Signbit(s.F) != math.Signbit(least) {
+			least, most = min(least, s.F), max(most, s.F)
+		}
 	}
 	if least <= most {
 		d.all = sure.within(least, most, false)
