@@ -57,6 +57,8 @@ type storedShard struct {
 	Former      string
 	Pardons     [3]storedPardon
 	Cell        int
+	Home        int
+	Backwards   bool
 }
 
 type storedSeat struct {
@@ -70,7 +72,7 @@ type storedPardon struct {
 }
 
 func storeShard(s placement.Shard) storedShard {
-	out := storedShard{ID: s.ID, Learner: s.Learner, LearnerSeat: s.LearnerSeat, Former: s.Former, Cell: s.Cell}
+	out := storedShard{ID: s.ID, Learner: s.Learner, LearnerSeat: s.LearnerSeat, Former: s.Former, Cell: s.Cell, Home: s.Home, Backwards: s.Backwards}
 	for i := range s.Seats {
 		out.Seats[i], out.Pardons[i] = storedSeat(s.Seats[i]), storedPardon(s.Pardons[i])
 	}
@@ -78,7 +80,7 @@ func storeShard(s placement.Shard) storedShard {
 }
 
 func (s storedShard) load() placement.Shard {
-	out := placement.Shard{ID: s.ID, Learner: s.Learner, LearnerSeat: s.LearnerSeat, Former: s.Former, Cell: s.Cell}
+	out := placement.Shard{ID: s.ID, Learner: s.Learner, LearnerSeat: s.LearnerSeat, Former: s.Former, Cell: s.Cell, Home: s.Home, Backwards: s.Backwards}
 	for i := range s.Seats {
 		out.Seats[i], out.Pardons[i] = placement.Seat(s.Seats[i]), placement.Pardon(s.Pardons[i])
 	}

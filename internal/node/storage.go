@@ -64,14 +64,16 @@ func (n *Node) readAhead(r *replica.Set) {
 	ctx, cancel := context.WithTimeout(n.ctx, readAheadFor)
 	defer cancel()
 	n.cfg.collectStart()
-	var bySeat [placement.Replicas][]*store.Shard
+	var byOrder [placement.Replicas][]*store.Shard
 	for _, shard := range n.keeper.Current().Shards {
-		if s, seat := r.Store(shard.ID), shard.SeatOf(n.cfg.Name); s != nil && seat >= 0 {
-			bySeat[seat] = append(bySeat[seat], s)
+		holders := shard.Ordered()
+		s, place := r.Store(shard.ID), slices.Index(holders[:], n.cfg.Name)
+		if s != nil && place >= 0 {
+			byOrder[place] = append(byOrder[place], s)
 		}
 	}
 	began, busy := time.Now(), func() bool { return n.queries.IdleCores() < n.cfg.Cores }
-	bytes := store.ReadAhead(ctx, bySeat[0], slices.Concat(bySeat[1:]...), n.keeper.Now().UnixMilli(), n.cfg.Memory/8*7, ready, busy)
+	bytes := store.ReadAhead(ctx, byOrder[0], slices.Concat(byOrder[1:]...), n.keeper.Now().UnixMilli(), n.cfg.Memory/8*7, ready, busy)
 	if bytes > 0 {
 		n.log.Info("read ahead", "bytes", bytes, "took", time.Since(began).Round(time.Millisecond))
 	}

@@ -84,6 +84,9 @@ type Shard struct {
 	Pardons [Replicas]Pardon
 	// Cell is the cell whose nodes should hold it.
 	Cell int
+	// Home and Backwards are read by Order. They are zero until DatedFeatures is on.
+	Home      int
+	Backwards bool
 }
 
 // Seat is one replica of a shard. Generation is 0 at formation, and grows by one with each holder.
@@ -164,7 +167,7 @@ func (c *Cluster) MeetsEveryBarrier(passes func(node string) bool) bool {
 // Moves returns the number of shards in which a replica is moving.
 func (c *Cluster) Moves() (n int) {
 	for i := range c.Shards {
-		n += one(c.Shards[i].Learner != "" || c.Shards[i].Former != "")
+		n += one(c.Shards[i].isMoving())
 	}
 	return n
 }

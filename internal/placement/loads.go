@@ -41,15 +41,15 @@ type Loads struct {
 	regions map[string][]int // the cells that hold each
 	shards  []int            // their weights
 	nodes   []nodeLoad
-	holders [][Replicas]*nodeLoad // by shard
+	holders [][Replicas]*nodeLoad // by shard, the home first
 	// weight and heat are those of all nodes.
 	weight, heat float64
 	// Total is the weight once all that is being placed has been.
 	Total int
 }
 
-// nodeLoad is what a node holds. Every replica takes disk and writes, but questions go to a shard's first seat,
-// its home. Large sites are asked about most, so a machine's heat is the size of its site.
+// nodeLoad is what a node holds. Every replica takes disk and writes, but questions go to a shard's
+// home. Large sites are asked about most, so a machine's heat is the size of its site.
 type nodeLoad struct {
 	seats, weight     int
 	homes, homeWeight int
@@ -63,8 +63,8 @@ func (c *Cluster) Loads(held []Slice) *Loads {
 		shards: make([]int, len(c.Shards)), holders: make([][Replicas]*nodeLoad, len(c.Shards)),
 	}
 	for i := range c.Shards {
-		for j, seat := range c.Shards[i].Seats {
-			at, _ := c.nodeIndex(seat.Node)
+		for j, node := range c.Shards[i].Ordered() {
+			at, _ := c.nodeIndex(node)
 			l.holders[i][j] = &l.nodes[at]
 			l.nodes[at].seats++
 			l.nodes[at].homes += one(j == 0)

@@ -69,14 +69,14 @@ func (v *Survey) needsFormer(s *Shard) bool {
 
 // Rebalance returns the cluster one step nearer to its goal, or nil if there is no step to take.
 // The goal is that only live, active nodes hold seats, each shard in three zones and in its cell,
-// no disk filling while another has room, and each node its share.
+// no disk filling while another has room, and each node its share of seats and of homes.
 //
 // A move has three steps, each a revision of its own: a learner is named and copies the bulk; it
 // takes the seat, with the next generation; and once it serves, the former holder is released.
 // No other seat of the shard changes hands before that, since a holder that is not named deletes its copy.
 func (c *Cluster) Rebalance(v *Survey) *Cluster {
 	m := mover{
-		Cluster: c.Clone(), Survey: v, seats: map[string]int{}, firsts: map[string]int{},
+		Cluster: c.Clone(), Survey: v, seats: map[string]int{},
 		learning: map[string]int{}, partners: map[[2]string]int{}, bytes: map[string]int64{}, sizes: v.sizes(len(c.Shards)),
 	}
 	for i := range m.Cluster.Shards {
@@ -87,6 +87,9 @@ func (c *Cluster) Rebalance(v *Survey) *Cluster {
 	}
 	m.refillCells()
 	for m.begin() {
+	}
+	if c.Features >= DatedFeatures {
+		m.levelHomes()
 	}
 	m.Nodes = slices.DeleteFunc(m.Nodes, func(n Node) bool {
 		gone := n.State == Leaving && !slices.Contains(c.Voters, n.Name) &&
@@ -108,7 +111,6 @@ type mover struct {
 	*Cluster
 	*Survey
 	seats    map[string]int   // by node, once the moves under way are done
-	firsts   map[string]int   // likewise, first seats alone
 	bytes    map[string]int64 // likewise, the seats' sizes
 	sizes    []int64          // by shard
 	learning map[string]int
@@ -126,7 +128,6 @@ func (m *mover) count(s *Shard, sign int) {
 		holders[s.LearnerSeat] = s.Learner
 		m.learning[s.Learner] += sign
 	}
-	m.firsts[holders[0]] += sign
 	for seat, holder := range holders {
 		m.seats[holder] += sign
 		m.bytes[holder] += int64(sign) * m.sizes[s.ID]
@@ -213,8 +214,8 @@ func (m *mover) begin() bool {
 }
 
 // gain is what a move is good for, most important first: a missing copy, an eviction, a zone, the shard's cell, relief
-// for the fullest disk, by its largest shard, balance, balance of first seats, and fewer pairs of nodes that share shards.
-type gain [9]int
+// for the fullest disk, by its largest shard, balance, and fewer pairs of nodes that share shards.
+type gain [8]int
 
 // bestTaker returns the node that should take a seat, if any. No taker in the cell has fewer seats than fewest.
 func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker string, _ gain) {
@@ -237,16 +238,16 @@ func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker 
 	sharing := func(node string, least int) int {
 		return one(m.partners[[2]string{node, a.Name}] >= least) + one(m.partners[[2]string{node, b.Name}] >= least)
 	}
-	var best [7]int
+	var best [6]int
 	var relief int
 	for _, n := range takers {
 		if s.SeatOf(n.Name) >= 0 {
 			continue
 		}
 		disks, balance := m.weighDisks(s, holder.Name, n.Name, urgent || clashes(n) < clashes(holder)), held-m.seats[n.Name]-1
-		merit := [7]int{
+		merit := [6]int{
 			clashes(holder) - clashes(n), stray(holder) - stray(n), -disks.crowding, balance,
-			-m.learning[n.Name], sharing(n.Name, 1), -one(seat == 0) * m.firsts[n.Name],
+			-m.learning[n.Name], sharing(n.Name, 1),
 		}
 		evens := disks.relieves || disks.spare && balance > 0
 		useful := evicted || slices.Compare([]int{merit[0], merit[1], one(evens)}, []int{0, 0, 0}) > 0
@@ -254,10 +255,9 @@ func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker 
 			taker, best, relief = n.Name, merit, one(disks.relieves)
 		}
 	}
-	evener := one(seat == 0) * (m.firsts[holder.Name] - m.firsts[taker] - 1)
 	tidier := sharing(taker, 1) - sharing(holder.Name, 2)
 	missing := evicted && !m.up(holder.Name)
 	return taker, gain{
-		one(missing), one(evicted), best[0], best[1], relief * int(100*fill), relief * int(m.sizes[s.ID]), best[3], evener, tidier,
+		one(missing), one(evicted), best[0], best[1], relief * int(100*fill), relief * int(m.sizes[s.ID]), best[3], tidier,
 	}
 }

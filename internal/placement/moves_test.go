@@ -235,6 +235,7 @@ func TestMovesStaySafeAndEndWhateverHappens(t *testing.T) {
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := newWorld(t, seed, "", "", "", "")
+			w.cluster.Features = DatedFeatures
 			for i := range 100 {
 				names := w.cluster.Names()
 				switch name := names[w.random.IntN(len(names))]; w.random.IntN(20) {
@@ -286,23 +287,6 @@ func TestHealVoters(t *testing.T) {
 		}
 		if got := strings.ReplaceAll(strings.Join(voters, ""), "n0", ""); got != c.want {
 			t.Errorf("%s: got voters %s, want %s", name, got, c.want)
-		}
-	}
-}
-
-func TestGrowthSpreadsFirstSeats(t *testing.T) {
-	for _, size := range [][2]int{{3, 4}, {3, 6}, {6, 8}, {6, 12}} {
-		w := newWorld(t, 1, make([]string, size[0])...)
-		for i := size[0]; i < size[1]; i++ {
-			w.join(fmt.Sprint("new", i), "")
-		}
-		w.wantEven(size[1])
-		firsts := map[string]int{}
-		for _, s := range w.cluster.Shards {
-			firsts[s.Seats[0].Node]++
-		}
-		if fair := len(w.cluster.Shards) / size[1]; 2*slices.Max(slices.Collect(maps.Values(firsts))) > 3*fair {
-			t.Errorf("from %d nodes to %d, the first seats are %v", size[0], size[1], firsts)
 		}
 	}
 }

@@ -80,6 +80,7 @@ type router struct {
 	reserve  *rate.Limiter // for stuck requests, in nanoseconds of work
 	// overhead is what sole requests take beyond their distance and their work.
 	overhead gauge.Usual
+	heat     heat
 
 	mu                       sync.Mutex
 	nodes                    map[string]*nodeLoad
@@ -140,22 +141,36 @@ type assignment struct {
 	distance, ahead time.Duration
 }
 
+// caching says which replicas are taken to have a question's files in their caches.
+type caching int
+
+const (
+	// homeFiles are cached by each shard's home.
+	homeFiles caching = iota
+	// recentFiles are those of the last sharedDays, and hotFiles those of a hot site. All replicas cache both.
+	recentFiles
+	hotFiles
+)
+
 // assign spreads shards over the replicas that have not been tried, the costliest first, each to
 // the node that would finish soonest. It also returns the shards that have no replica left, and the
 // nodes that it found shunned.
 //
-// A small question whose files are cached by all replicas ignores the homes, and takes as few nodes as it can.
+// A small question about recent days ignores the homes, and takes as few nodes as it can. A hot one takes any.
 func (r *router) assign(
-	cluster *placement.Cluster, shards []int, costs map[int]time.Duration, cachedByAll bool, tried []string,
+	cluster *placement.Cluster, shards []int, costs map[int]time.Duration, cached caching, tried []string,
 ) (chosen []*assignment, left []int, shunned []string) {
 	shards = slices.Clone(shards)
 	slices.SortFunc(shards, func(a, b int) int { return cmp.Or(cmp.Compare(costs[b], costs[a]), a-b) })
 	v := r.survey(costs, tried)
 	whole := v.whole
 	var homes map[int]string
-	if cachedByAll && whole <= smallQuestion {
-		v.favourWideHolders(cluster, shards)
-	} else {
+	switch {
+	case cached == hotFiles: // the same few nodes hold most of its shards each time
+		v.favourWideHolders(cluster, shards, 0)
+	case cached == recentFiles && whole <= smallQuestion:
+		v.favourWideHolders(cluster, shards, coverBonus)
+	default:
 		homes = v.homes(cluster, shards, costs)
 	}
 	now := time.Now()

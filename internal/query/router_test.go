@@ -70,7 +70,7 @@ func TestNoShardLeansToANodeThatFallsSilentMeanwhile(t *testing.T) {
 func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 	cluster, costs := scattered(2 * time.Millisecond)
 	r := newRouter("n0", func(string) bool { return true }, new(gauge.Gauge))
-	chosen, left, _ := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, false, nil)
+	chosen, left, _ := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, homeFiles, nil)
 	if len(left) > 0 || len(chosen) > len(cluster.Nodes)*3/4 {
 		t.Errorf("%d nodes are asked, and %d shards left", len(chosen), len(left))
 	}
@@ -84,10 +84,10 @@ func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 func TestASmallQuestionAsksFewNodesUnlessOnlyTheHomesHaveItsFiles(t *testing.T) {
 	const rounds = 200
 	for _, c := range []struct {
-		nodes       int
-		cachedByAll bool
-		most        float64
-	}{{3, true, 1}, {6, true, 3.5}, {6, false, 6}} {
+		nodes  int
+		cached caching
+		most   float64
+	}{{3, recentFiles, 1}, {6, recentFiles, 3.5}, {6, homeFiles, 6}} {
 		cluster, r := &placement.Cluster{Shards: foundedOn(c.nodes)}, newRouter("n1", func(string) bool { return true }, new(gauge.Gauge))
 		asked := 0
 		for range rounds {
@@ -95,9 +95,9 @@ func TestASmallQuestionAsksFewNodesUnlessOnlyTheHomesHaveItsFiles(t *testing.T) 
 			for _, shard := range shards {
 				costs[shard] = 400 * time.Microsecond
 			}
-			chosen, _, _ := r.assign(cluster, shards, costs, c.cachedByAll, nil)
+			chosen, _, _ := r.assign(cluster, shards, costs, c.cached, nil)
 			for _, a := range chosen {
-				if !c.cachedByAll && slices.ContainsFunc(a.shards, func(s int) bool { return cluster.Shards[s].SeatOf(a.node) != 0 }) {
+				if c.cached == homeFiles && slices.ContainsFunc(a.shards, func(s int) bool { return cluster.Shards[s].SeatOf(a.node) != 0 }) {
 					t.Fatalf("%s is asked for %v, and is not home to all of them", a.node, a.shards)
 				}
 				if c.nodes == placement.Replicas && a.node != r.self {

@@ -36,7 +36,7 @@ func route(r *router, cluster *placement.Cluster, from, to int, cost time.Durati
 	for shard := from; shard < to; shard++ {
 		costs[shard] = cost
 	}
-	chosen, _, _ := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, false, nil)
+	chosen, _, _ := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, homeFiles, nil)
 	return chosen
 }
 

@@ -66,12 +66,12 @@ func (v *survey) look(node string) *candidate {
 	return c
 }
 
-// replicas returns those of a shard by seat. One that has been tried has no candidate.
+// replicas returns those of a shard, the home first. One that has been tried has no candidate.
 func (v *survey) replicas(shard *placement.Shard) (all [placement.Replicas]replica) {
 	nearest, anyReady := farCost, false
-	for i, seat := range shard.Seats {
-		if !slices.Contains(v.tried, seat.Node) {
-			c := v.look(seat.Node)
+	for i, node := range shard.Ordered() {
+		if !slices.Contains(v.tried, node) {
+			c := v.look(node)
 			all[i], anyReady = replica{c, c.unfit}, anyReady || c.unfit == 0 && !c.starting
 		}
 	}
@@ -96,11 +96,11 @@ func (v *survey) replicas(shard *placement.Shard) (all [placement.Replicas]repli
 }
 
 // favourWideHolders puts first the nodes that can answer for most of some shards.
-func (v *survey) favourWideHolders(cluster *placement.Cluster, shards []int) {
+func (v *survey) favourWideHolders(cluster *placement.Cluster, shards []int, bonus time.Duration) {
 	for _, shard := range shards {
 		for _, r := range v.replicas(&cluster.Shards[shard]) {
 			if r.candidate != nil {
-				r.wait -= coverBonus
+				r.wait -= bonus
 			}
 		}
 	}
