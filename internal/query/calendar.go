@@ -5,15 +5,20 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Replicas scan buckets of one width, and a calendar's differ. So its range is cut into pieces whose buckets
-// are alike, which are asked one by one on the same plan. See journal/calendar.md.
+// are alike, which are asked on the same plan. See journal/calendar.md.
 
 // maxPieces allows for 40 years by month, and for more by day.
 const maxPieces = 256
+
+// Up to piecesAtOnce are asked together, so that they cost one round trip, unless they might hold over piecesMemory.
+const piecesAtOnce, piecesMemory = 16, 32 << 20
 
 func (e *Service) answerByCalendar(ctx context.Context, r Request) (answer *wire.Answer, _ error) {
 	if err := checkRange(r.Selection()); err != nil {
@@ -93,20 +98,44 @@ func (e *Service) joinPieces(
 	for i, s := range answer.Series {
 		answer.Series[i] = wire.Series{Labels: s.Labels, Unseen: s.Unseen}
 	}
-	for _, request := range pieces {
-		request.CellsOnly, request.Detail = true, wire.DetailSummary
-		piece, err := e.answerOn(ctx, request, p)
+	mostEach := queryBytes + int64(p.sources)*reportBytes + int64(len(answer.Series))*int64(buckets)*cellBytes
+	for requests := range slices.Chunk(pieces, int(min(max(piecesMemory/mostEach, 1), piecesAtOnce))) {
+		answers, err := e.answerPieces(ctx, requests, p)
 		if err != nil {
 			return nil, err
 		}
-		if len(p.targets) > 0 {
-			alignGroups(answer, piece, r.By)
-		}
-		if err := appendPiece(answer, piece); err != nil {
-			return nil, err
+		for _, piece := range answers {
+			if len(p.targets) > 0 {
+				alignGroups(answer, piece, r.By)
+			}
+			if err := appendPiece(answer, piece); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return answer, nil
+}
+
+// answerPieces asks for the cells of some pieces in one pass over the replicas.
+func (e *Service) answerPieces(ctx context.Context, pieces []Request, p *plan) ([]*wire.Answer, error) {
+	err := e.renew(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	answers := make([]*wire.Answer, len(pieces))
+	asking, ctx := errgroup.WithContext(ctx)
+	for i, request := range pieces {
+		request.CellsOnly, request.Detail = true, wire.DetailSummary
+		own := *p
+		own.again = nil
+		asking.Go(func() error {
+			return e.scheduler.Guard(func() (err error) {
+				answers[i], err = e.answerOn(ctx, request, &own)
+				return err
+			})
+		})
+	}
+	return answers, asking.Wait()
 }
 
 // fixScope makes every question on the plan scan what one does, also once the plan is renewed.

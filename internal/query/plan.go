@@ -125,7 +125,7 @@ type plan struct {
 	used bool
 	// scope, if set, is what every question on the plan scans. They are then pieces of one, and have the same groups.
 	scope *scope
-	// again plans the selection on the present inventory.
+	// again plans the selection on the present inventory. It is nil in a copy that is not to be renewed.
 	again func() (*plan, error)
 }
 
@@ -139,6 +139,9 @@ const mostBehind = 64
 // of several passes. A later pass may then see more sources, groups and retractions than an earlier one. After any other
 // correction that touches it, the question begins again.
 func (e *Service) renew(ctx context.Context, p *plan) error {
+	if p.again == nil {
+		return nil
+	}
 	revision, used := p.snapshot.Revision, p.used
 	p.used = true
 	if _, err := e.Inventory.At(ctx, revision, e.Transport.Name()); err == nil && e.Inventory.Current().Revision <= revision+mostBehind {
