@@ -14,6 +14,10 @@ The pieces share one plan, so they have one inventory and the same groups. The t
 so they take one more question. That is asked first. Holes only shrink, so its reports cover every hole of the cells, and `complete` is never too kind. Asking
 until two rounds agree was dropped: a range that ends now changes 6,700 times a second.
 
+The pieces were first asked one by one, which across data centres cost a round trip each. Now up to 16 go together after the totals, so any such question costs two.
+Sending the totals with them would make it one, but a cell could then have a hole that the reports, read a moment later, no longer name. Comparing the stored counts afterwards does not
+prove that they agree: a mark changes holes and stores nothing, and one piece's later state can make up for another's earlier one.
+
 For 40,000 sources and 30 days by site, a fixed day in UTC took 29 ms, and Chicago's day 130 ms. Both are one piece. The difference was not profiled; the calendar's answer is decoded and spelled by
 the JSON library, 40,000 reports included, and not by the renderer. The binary encoding has no edges, so it is always JSON.
 

@@ -49,12 +49,7 @@ const (
 	rankedShares = 2
 	// wantedNodes is how many nodes are worth asking, since each costs a request and a barrier. A
 	// node that is asked anyway gets more shards until it has that share, or smallShare.
-	wantedNodes = 24
-	// smallShare is the mean cost below which shares are gathered.
-	smallShare = 10 * time.Millisecond
-	// denseShare is the mean number of shards from which they are not. Questions about nearly everything would
-	// all be gathered on the same nodes.
-	denseShare = 4
+	wantedNodes, smallShare = 24, 10 * time.Millisecond
 )
 
 // Hedges against slow nodes may add a tenth to the light work and a fortieth to the heavy, and a
@@ -171,7 +166,7 @@ func (r *router) assign(
 	case cached == recentFiles && whole <= smallQuestion:
 		v.favourWideHolders(cluster, shards, coverBonus)
 	default:
-		homes = v.homes(cluster, shards, costs)
+		homes = v.homes(cluster, shards)
 	}
 	now := time.Now()
 	r.mu.Lock()

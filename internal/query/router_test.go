@@ -28,34 +28,13 @@ func scattered(cost time.Duration) (*placement.Cluster, map[int]time.Duration) {
 	return cluster, costs
 }
 
-func TestOnlySmallPartsAreGatheredAndAlwaysOnTheSameWarmReplicas(t *testing.T) {
-	r := newRouter("n0", func(node string) bool { return node != "n1" }, new(gauge.Gauge))
-	homes := func(cost time.Duration) (map[int]string, int) {
-		cluster, costs := scattered(cost)
-		homes := r.survey(costs, nil).homes(cluster, slices.Collect(maps.Keys(costs)), costs)
-		for shard := range costs {
-			if seat := cluster.Shards[shard].SeatOf(homes[shard]); seat < 0 || seat >= warmReplicas || homes[shard] == "n1" {
-				t.Errorf("shard %d leans to %q", shard, homes[shard])
-			}
-		}
-		return homes, len(slices.Compact(slices.Sorted(maps.Values(homes))))
-	}
-	first, few := homes(time.Millisecond)
-	if again, _ := homes(time.Millisecond); !maps.Equal(first, again) {
-		t.Error("the same shards lean to other replicas the second time")
-	}
-	if _, many := homes(time.Second); few > many*3/4 {
-		t.Errorf("small shares go to %d nodes, and large ones to %d", few, many)
-	}
-}
-
 func TestNoShardLeansToANodeThatFallsSilentMeanwhile(t *testing.T) {
 	cluster, costs := scattered(time.Millisecond)
 	for _, seenUp := range []int{0, 1, 60} {
 		up := map[string]bool{"": true}
 		r := newRouter("", func(node string) bool { up[node] = len(up) <= seenUp; return up[node] }, new(gauge.Gauge))
 		leaning := false
-		for shard, home := range r.survey(costs, nil).homes(cluster, slices.Collect(maps.Keys(costs)), costs) {
+		for shard, home := range r.survey(costs, nil).homes(cluster, slices.Collect(maps.Keys(costs))) {
 			if !up[home] {
 				t.Errorf("shard %d leans to %s", shard, home)
 			}
@@ -67,14 +46,17 @@ func TestNoShardLeansToANodeThatFallsSilentMeanwhile(t *testing.T) {
 	}
 }
 
-func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
+func TestALargeQuestionInALargeClusterGoesToTheHomesAndStaysHeavy(t *testing.T) {
 	cluster, costs := scattered(2 * time.Millisecond)
 	r := newRouter("n0", func(string) bool { return true }, new(gauge.Gauge))
 	chosen, left, _ := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, homeFiles, nil)
-	if len(left) > 0 || len(chosen) > len(cluster.Nodes)*3/4 {
-		t.Errorf("%d nodes are asked, and %d shards left", len(chosen), len(left))
+	if len(left) > 0 {
+		t.Errorf("%d shards are left", len(left))
 	}
 	for _, a := range chosen {
+		if slices.ContainsFunc(a.shards, func(s int) bool { return cluster.Shards[s].Ordered()[0] != a.node }) {
+			t.Errorf("%s is asked for %v, and is not home to all of them", a.node, a.shards)
+		}
 		if a.rank <= sched.LightCost {
 			t.Errorf("%s's %s of the question would run beside light questions", a.node, a.cost)
 		}

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -131,40 +129,11 @@ func (v *survey) home(shard *placement.Shard) string {
 	return ""
 }
 
-// homes returns the replica that each shard leans to. If that makes many small shares, they are
-// gathered on fewer of the warm replicas, in the same way whenever the same shards are asked for,
-// unless some lag.
-func (v *survey) homes(cluster *placement.Cluster, shards []int, costs map[int]time.Duration) map[int]string {
-	homes, warm, shares := make(map[int]string, len(shards)), map[string][]int{}, map[string]bool{}
-	var total time.Duration
+// homes returns the replica that each shard leans to.
+func (v *survey) homes(cluster *placement.Cluster, shards []int) map[int]string {
+	homes := make(map[int]string, len(shards))
 	for _, shard := range shards {
 		homes[shard] = v.home(&cluster.Shards[shard])
-		shares[homes[shard]], total = true, total+costs[shard]
-	}
-	if len(shares) <= wantedNodes || total > smallShare*time.Duration(len(shares)) ||
-		len(shards) >= denseShare*len(shares) {
-		return homes
-	}
-	most := 0
-	for _, shard := range slices.Sorted(slices.Values(shards)) {
-		for _, node := range v.warm(&cluster.Shards[shard]) {
-			warm[node] = append(warm[node], shard)
-			most = max(most, len(warm[node]))
-		}
-	}
-	clear(homes)
-	nodes := slices.SortedFunc(maps.Keys(warm), func(a, b string) int {
-		return cmp.Or(cmp.Compare(v.nodes[a].lag/homePatience, v.nodes[b].lag/homePatience), cmp.Compare(a, b))
-	})
-	for least := most; least > 0; least-- {
-		for _, node := range nodes {
-			left := slices.DeleteFunc(warm[node], func(shard int) bool { return homes[shard] != "" })
-			if warm[node] = left; len(left) >= least {
-				for _, shard := range left {
-					homes[shard] = node
-				}
-			}
-		}
 	}
 	return homes
 }
