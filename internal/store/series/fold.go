@@ -150,15 +150,10 @@ func (f *folder) addFile(i int, file *File, id model.SourceID) error {
 // placeHours finds the scrapes of the clock in each hour.
 func (f *folder) placeHours() {
 	k := &f.clock
-	f.hourly[0], f.hourly[24] = 0, k.scrapes
-	k.places(f.hourly[1:24], k.midnight()+model.Hour, model.Hour)
-	hours, whole := f.piece.hours[:0], f.whole[:0]
-	for i, from := range f.hourly[:24] {
-		if hour := (Stretch{from, f.hourly[i+1]}); hour.Len() > 0 {
-			hours, whole = append(hours, hour), append(whole, chunk{hour, len(hours)})
-		}
+	f.piece.hours, f.whole = k.hours(f.piece.hours, &f.hourly), f.whole[:0]
+	for i, hour := range f.piece.hours {
+		f.whole = append(f.whole, chunk{hour, i})
 	}
-	f.piece.hours, f.whole = hours, whole
 }
 
 // placeBuckets does so for the buckets in a span, and tells whether there are any.

@@ -57,7 +57,7 @@ func (f *folder) weighClock() {
 		return (tick-k.early)/w.Period != (tick+k.late)/w.Period
 	}
 	if k.step%w.Period != 0 || slices.ContainsFunc(k.evens, strays) {
-		w.times = k.times(w.times)
+		w.times = k.times(w.times, Stretch{0, k.scrapes})
 		if k.err == nil {
 			f.weighTimes(w.times, shown)
 		}

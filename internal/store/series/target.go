@@ -24,7 +24,7 @@ type target struct {
 type piece struct {
 	cursor          *cursor // nil for the head
 	member, scrapes int     // in the file
-	times           []int64
+	times           []int64 // of which only the shown are set
 	hours           []Stretch
 	shown           Stretch // those in the span
 	// segments says where those lie among the target's. Late scrapes lie between those of another piece.
@@ -122,6 +122,7 @@ func (t *target) open(from Stored, span model.Span, cursors *cursors) error {
 		for _, r := range t.rows {
 			p.times = append(p.times, r.time)
 		}
+		p.hours = hoursOf(p.hours, p.times)
 	}
 	t.join()
 	t.findHours()
@@ -143,14 +144,14 @@ func (t *target) addBand(b *band, member int, span model.Span, cursors *cursors)
 	if err := k.open(c, member); err != nil {
 		return err
 	}
-	p := t.addPiece()
-	p.cursor, p.member, t.period = c, member, max(c.lists[periods].At(member), 1)
-	p.times, p.scrapes = k.times(p.times), k.scrapes
-	p.shown.From, _ = slices.BinarySearch(p.times, span.From)
-	p.shown.To, _ = slices.BinarySearch(p.times, span.To)
-	if p.shown.Len() <= 0 {
-		t.pieces = t.pieces[:len(t.pieces)-1]
+	t.period = max(c.lists[periods].At(member), 1)
+	shown := k.within(span)
+	if shown.Len() <= 0 {
+		return k.err
 	}
+	p := t.addPiece()
+	p.cursor, p.member, p.scrapes, p.shown = c, member, k.scrapes, shown
+	p.times, p.hours = k.times(p.times, shown), k.hours(p.hours, new([25]int))
 	return k.err
 }
 
@@ -198,7 +199,6 @@ func (t *target) findHours() {
 	t.hours = hoursOf(t.hours, t.times)
 	t.entire = buffers.Sized(t.entire, len(t.hours))
 	if len(t.pieces) == 1 && len(t.times) == len(t.pieces[0].times) {
-		t.pieces[0].hours = append(t.pieces[0].hours[:0], t.hours...)
 		for hour := range t.entire {
 			t.entire[hour] = true
 		}
@@ -207,7 +207,6 @@ func (t *target) findHours() {
 	clear(t.entire)
 	for i := range t.pieces {
 		p, hour := &t.pieces[i], 0
-		p.hours = hoursOf(p.hours, p.times)
 		for _, own := range p.hours {
 			in := p.segmentsFrom(own.From)
 			if len(in) == 0 || in[0].Intersect(own) != own {

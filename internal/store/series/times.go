@@ -113,20 +113,56 @@ func (k *clock) readJitter() {
 	}
 }
 
-// times returns them all, in the memory of dst.
-func (k *clock) times(dst []int64) []int64 {
+// within returns the scrapes in a span.
+func (k *clock) within(span model.Span) (in Stretch) {
+	day := model.Span{From: k.midnight(), To: k.midnight() + model.Day}
+	span = span.Intersect(day)
+	if span.Empty() {
+		return Stretch{}
+	}
+	in.To = k.scrapes
+	if span.From > day.From {
+		_, in.From = k.search(k.evens, span.From)
+	}
+	if span.To < day.To {
+		_, in.To = k.search(k.evens, span.To)
+	}
+	return in
+}
+
+// hours cuts the scrapes at each full hour, in the memory of dst. It sets how many lie before each hour of the day.
+func (k *clock) hours(dst []Stretch, before *[25]int) []Stretch {
+	before[0], before[24] = 0, k.scrapes
+	k.places(before[1:24], k.midnight()+model.Hour, model.Hour)
+	dst = dst[:0]
+	for i := range 24 {
+		before[i+1] = max(before[i+1], before[i]) // whatever the bytes say
+		if before[i+1] > before[i] {
+			dst = append(dst, Stretch{before[i], before[i+1]})
+		}
+	}
+	return dst
+}
+
+// times returns a place for the time of each scrape, in the memory of dst. It sets only some, of which there is at least one.
+func (k *clock) times(dst []int64, some Stretch) []int64 {
 	dst = buffers.Sized(dst, k.scrapes)
 	if k.early+k.late == 0 {
 		for _, e := range k.evens {
-			stepThrough(dst[e.From:e.To], e.origin+int64(e.From)*k.step, k.step)
+			if own := e.Intersect(some); own.Len() > 0 {
+				stepThrough(dst[own.From:own.To], e.origin+int64(own.From)*k.step, k.step)
+			}
 		}
 		return dst
 	}
-	k.readJitter()
-	k.jitter.Unpack(dst, 0)
+	if !k.hasJitter {
+		k.readJitter()
+	}
+	k.jitter.Unpack(dst[some.From:some.To], some.From)
 	last, falls := k.midnight()-1, int64(0)
 	for _, e := range k.evens {
-		for i, tick := e.From, e.origin+int64(e.From)*k.step; i < e.To; i, tick = i+1, tick+k.step {
+		own := e.Intersect(some)
+		for i, tick := own.From, e.origin+int64(own.From)*k.step; i < own.To; i, tick = i+1, tick+k.step {
 			dst[i] += tick
 			last, falls = dst[i], falls|(dst[i]-last-1)
 		}

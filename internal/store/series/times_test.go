@@ -29,8 +29,17 @@ func TestAClockFindsEveryTimeThroughJitterAndLeaps(t *testing.T) {
 				t.Fatalf("%d has the place %d among %v, want %d", from+int64(i)*by, place, times, want)
 			}
 		}
-		if all := k.times(nil); !slices.Equal(all, times) || k.err != nil {
+		if all := k.times(nil, Stretch{0, len(times)}); !slices.Equal(all, times) || k.err != nil {
 			t.Fatalf("%v came back as %v (%v)", times, all, k.err)
+		}
+		span := model.Span{From: from, To: from + 1 + rng.Int64N(100*step)}
+		want := slices.DeleteFunc(slices.Clone(times), func(time int64) bool { return time < span.From || time >= span.To })
+		some := k.within(span)
+		if some.Len() != len(want) || len(want) > 0 && !slices.Equal(k.times(nil, some)[some.From:some.To], want) {
+			t.Fatalf("%v has the scrapes %v of %v", span, some, times)
+		}
+		if hours := k.hours(nil, new([25]int)); !slices.Equal(hours, hoursOf(nil, times)) {
+			t.Fatalf("%v has the hours %v", times, hours)
 		}
 	}
 }
