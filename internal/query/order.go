@@ -11,6 +11,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 )
 
 // machineOrder knows each machine's place in the order of names, so that putting an answer's
@@ -32,12 +34,14 @@ type ranking struct {
 
 type namedMachine struct {
 	name string
-	term int32 // as reports give it
-	id   uint32
+	// opening is that of its reports in JSON. Only the machines of a ranking have one.
+	opening string
+	term    int32 // as reports give it
+	id      uint32
 }
 
 func named(m *catalog.Machine) namedMachine {
-	return namedMachine{m.Name, int32(m.ReportedTerm()), m.ID}
+	return namedMachine{name: m.Name, term: int32(m.ReportedTerm()), id: m.ID}
 }
 
 func compareNames(a, b namedMachine) int {
@@ -76,6 +80,14 @@ func (d *directory) Name(id uint32) (name string, term int) {
 	}
 	m := d.MachineByID(id)
 	return m.Name, m.ReportedTerm()
+}
+
+func (d *directory) Openings(texts []string, of []subanswer.Report) {
+	for i, r := range of {
+		if place := d.known.place(r.Machine); place > 0 {
+			texts[i] = d.known.sorted[place-1].opening
+		}
+	}
 }
 
 // byName appends items to sorted, in the order of their machines' names and terms. No two may have
@@ -149,7 +161,7 @@ func (o *machineOrder) learn(snapshot *inventory.Snapshot) *ranking {
 		}
 	}
 	slices.SortFunc(added, compareNames)
-	packNames(added)
+	packTexts(added)
 	merged, rest := make([]namedMachine, 0, len(old.sorted)+len(added)), old.sorted
 	for _, m := range added {
 		n, _ := slices.BinarySearchFunc(rest, m, compareNames)
@@ -165,14 +177,22 @@ func (o *machineOrder) learn(snapshot *inventory.Snapshot) *ranking {
 	return r
 }
 
-// packNames moves the names side by side, so that writing reports in order reads memory in order.
-func packNames(machines []namedMachine) {
-	var all strings.Builder
-	for _, m := range machines {
-		all.WriteString(m.name)
+// packTexts puts the names side by side, and so the openings, so that writing reports in order reads memory in order.
+func packTexts(machines []namedMachine) {
+	pack := func(text func(*namedMachine) *string, spell func([]byte, *namedMachine) []byte) {
+		var all []byte
+		ends := make([]int, len(machines)+1)
+		for i := range machines {
+			all = spell(all, &machines[i])
+			ends[i+1] = len(all)
+		}
+		packed := string(all)
+		for i := range machines {
+			*text(&machines[i]) = packed[ends[i]:ends[i+1]]
+		}
 	}
-	rest := all.String()
-	for i, m := range machines {
-		machines[i].name, rest = rest[:len(m.name)], rest[len(m.name):]
-	}
+	pack(func(m *namedMachine) *string { return &m.name }, func(b []byte, m *namedMachine) []byte { return append(b, m.name...) })
+	pack(func(m *namedMachine) *string { return &m.opening }, func(b []byte, m *namedMachine) []byte {
+		return render.AppendOpening(b, m.name, int(m.term))
+	})
 }

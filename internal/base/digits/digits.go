@@ -49,10 +49,16 @@ const Small = 10_000
 
 // PutSmall writes a number below [Small]. It is short enough to be inlined.
 func PutSmall(b []byte, at int, n int64) int {
-	word := quartets[n]
-	zeros := uint(bits.TrailingZeros32(word|1<<24)) / 8
-	binary.LittleEndian.PutUint32(b[at:], (word|ascii>>32)>>(8*zeros&31))
-	return at + 4 - int(zeros)
+	word, length := SmallWord(uint32(n))
+	binary.LittleEndian.PutUint32(b[at:], word)
+	return at + int(length)
+}
+
+// SmallWord returns the text of a number below [Small], in the order of memory, and its length.
+func SmallWord(n uint32) (word uint32, length uint8) {
+	word = quartets[n]
+	zeros := uint8(bits.TrailingZeros32(word|1<<24)) / 8
+	return (word | ascii>>32) >> (8 * zeros & 31), 4 - zeros
 }
 
 // AppendInts appends whole numbers, each followed by a comma. It may overwrite b's spare capacity beyond the text.

@@ -12,10 +12,14 @@ import (
 // listed has its names at hand, as a node does.
 type listed struct {
 	numbered
-	names []string
+	openings []string
 }
 
-func (l *listed) Name(id uint32) (string, int) { return l.names[id], 0 }
+func (l *listed) Openings(texts []string, of []subanswer.Report) {
+	for i, r := range of {
+		texts[i] = l.openings[r.Machine]
+	}
+}
 
 // BenchmarkText makes the parts of a weekly answer about 40,000 machines on one core, and a site's list of holes.
 func BenchmarkText(b *testing.B) {
@@ -33,7 +37,8 @@ func BenchmarkText(b *testing.B) {
 		r, absent := wire.Report{GapCount: random.Int64N(60)}, random.Int64N(300)
 		r.Counts = wire.Counts{Stored: 20_160 - absent, Missing: absent, AtLeast: absent, InGaps: absent}
 		name, _ := numbered{}.Name(i)
-		reports.Sources, machines.names = append(reports.Sources, r), append(machines.names, name+".site12")
+		reports.Sources = append(reports.Sources, r)
+		machines.openings = append(machines.openings, string(AppendOpening(nil, name+".site12", 0)))
 		for gap := (wire.Gap{Epoch: 1.79e12, To: 1.8e12}); i < 1000 && len(r.Gaps) < 25; r.Gaps = append(r.Gaps, gap) {
 			after, length := 1+random.Int64N(1600), random.Int64N(9)
 			gap.First, gap.From = gap.Last+after, gap.To+30_000*after

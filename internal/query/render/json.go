@@ -176,18 +176,11 @@ func (s *scratch) appendBounds(b []byte, bounds []float64) []byte {
 
 // appendReport leaves the object open for its holes.
 func appendReport(b []byte, r *wire.Report) []byte {
-	b = appendString(append(b, `{"machine":`...), r.Machine)
-	if r.Term != 0 {
-		b = appendInt(b, `,"term":`, int64(r.Term))
-	}
+	b = AppendOpening(b, r.Machine, r.Term)
 	if r.Target != "" {
 		b = appendString(append(b, `,"target":`...), r.Target)
 	}
-	if uint64(r.Missing|r.AtLeast|r.InGaps|r.InTail|r.GapCount|r.TailCount) < digits.Small {
-		b = appendFewAbsent(b, r)
-	} else {
-		b = appendInt(appendInt(appendCounts(b, &r.Counts), `,"gap_count":`, r.GapCount), `,"tail_count":`, r.TailCount)
-	}
+	b = appendInt(appendInt(appendCounts(b, &r.Counts), `,"gap_count":`, r.GapCount), `,"tail_count":`, r.TailCount)
 	if r.LimitsBroken {
 		b = append(b, `,"limits_broken":true`...)
 	}
@@ -195,19 +188,6 @@ func appendReport(b []byte, r *wire.Report) []byte {
 		b = append(b, `,"hold_unknown":true`...)
 	}
 	return b
-}
-
-// appendFewAbsent appends the counts of a usual report without a call or a branch for each.
-func appendFewAbsent(b []byte, r *wire.Report) []byte {
-	at := len(b)
-	b = digits.Reserve(b, 3*fieldRoom)
-	at = digits.PutInt(b, put(b, at, `,"stored":`), r.Stored)
-	at = digits.PutSmall(b, put(b, at, `,"missing":`), r.Missing)
-	at = digits.PutSmall(b, put(b, at, `,"at_least":`), r.AtLeast)
-	at = digits.PutSmall(b, put(b, at, `,"in_gaps":`), r.InGaps)
-	at = digits.PutSmall(b, put(b, at, `,"in_tail":`), r.InTail)
-	at = digits.PutSmall(b, put(b, at, `,"gap_count":`), r.GapCount)
-	return b[:digits.PutSmall(b, put(b, at, `,"tail_count":`), r.TailCount)]
 }
 
 func appendHoles(b []byte, r *wire.Report) []byte {

@@ -29,6 +29,8 @@ type Machines interface {
 	MachineByID(id uint32) *catalog.Machine
 	// Name returns a machine's name and its term as reports give it, without a look at the machine.
 	Name(id uint32) (name string, term int)
+	// Openings sets each text to what [AppendOpening] gives for a report's machine, if that is at hand.
+	Openings(texts []string, of []subanswer.Report)
 }
 
 // Answer is a whole answer, still as the replicas wrote it.

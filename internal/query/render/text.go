@@ -2,7 +2,6 @@ package render
 
 import (
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -168,11 +167,10 @@ func (t *Text) inTurn(yield func([]byte) bool) {
 type scratch struct {
 	series wire.Series
 	ends   []int // of the text of each observed figure
-	// reports are read together, so that the waits for their records and names overlap. They then stay in the
-	// first cache until they are written.
-	reports [32]wire.Report
-	holes   [32][]byte
-	listing wire.Report
+	// openings are looked up together, so that the waits for them overlap.
+	openings [32]string
+	report   wire.Report
+	listing  wire.Report
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -198,8 +196,12 @@ func (t *Text) appendPiece(b []byte, piece int) []byte {
 	for ; item < min(end, t.seriesItems) && err == nil; item++ {
 		b, err = t.appendSeries(b, s, item)
 	}
-	for ; item < end && err == nil; item += len(s.reports) {
-		b, err = t.appendReports(b, s, item-t.seriesItems, min(len(s.reports), end-item))
+	appendReports := a.appendJSONReports
+	if t.format == Binary {
+		appendReports = a.appendBinaryReports
+	}
+	for ; item < end && err == nil; item += len(s.openings) {
+		b, err = appendReports(b, s, item-t.seriesItems, min(len(s.openings), end-item))
 	}
 	if err != nil {
 		t.damage.Store(new(err))
@@ -262,38 +264,14 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 	return b, nil
 }
 
-// appendReports appends n reports from the first on.
-func (t *Text) appendReports(b []byte, s *scratch, first, n int) ([]byte, error) {
-	a := t.answer
+// appendBinaryReports appends n reports from the first on.
+func (a *Answer) appendBinaryReports(b []byte, s *scratch, first, n int) ([]byte, error) {
 	a.Preload(a.Reports[first:][:n])
-	var seen byte
-	for i := range n {
-		s.holes[i] = a.readReport(&s.reports[i], first+i)
-	}
-	for i := range n {
-		seen += s.reports[i].Machine[0]
-	}
-	runtime.KeepAlive(seen)
-	defer clear(s.holes[:n])
-	for i := range n {
-		if t.format == Binary {
-			if b = wire.AppendReport(b, &s.reports[i]); a.Head.HolesListed {
-				b = append(b, s.holes[i]...)
-			}
-			continue
+	for i := first; i < first+n; i++ {
+		holes := a.readReport(&s.report, i)
+		if b = wire.AppendReport(b, &s.report); a.Head.HolesListed {
+			b = append(b, holes...)
 		}
-		if first+i == 0 {
-			b = append(b, beforeReports...)
-		} else {
-			b = append(b, ',')
-		}
-		if b = appendReport(b, &s.reports[i]); a.Head.HolesListed {
-			if err := wire.ReadHoles(&s.listing, s.holes[i]); err != nil {
-				return b, err
-			}
-			b = appendHoles(b, &s.listing)
-		}
-		b = append(b, '}')
 	}
 	return b, nil
 }

@@ -145,3 +145,15 @@ func (s *Set) ReadReport(r *wire.Report, from Report) (holes []byte) {
 	r.LimitsBroken, r.HoldUnknown = flags&flagLimitsBroken != 0, flags&flagHoldUnknown != 0
 	return b[:from.HoleBytes]
 }
+
+// ShortCounts are the counts of a report in which each fits 32 bits.
+type ShortCounts struct{ Stored, InGaps, InTail, AtLeast, Gaps, Tails uint32 }
+
+// ReadPlainReport sets the counts of a report and returns its encoded holes, unless a count is too large or a flag is set.
+func (s *Set) ReadPlainReport(c *ShortCounts, from Report) (holes []byte, plain bool) {
+	b := s.subanswers[from.subanswer][from.at:]
+	head, le := (*[headSize]byte)(b), binary.LittleEndian
+	c.Stored, c.InGaps, c.InTail = le.Uint32(head[8:]), le.Uint32(head[12:]), le.Uint32(head[16:])
+	c.AtLeast, c.Gaps, c.Tails = le.Uint32(head[20:]), le.Uint32(head[24:]), le.Uint32(head[28:])
+	return b[headSize:][:from.HoleBytes], le.Uint32(head[4:])%holesUnit == 0
+}

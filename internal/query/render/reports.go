@@ -1,0 +1,118 @@
+package render
+
+import (
+	"encoding/binary"
+	"runtime"
+
+	"github.com/lacuna-archive/lacuna/internal/base/digits"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Reports are most of the bytes that a node sends. The usual one is of a stream that lacks few readings and has no flag set.
+// This file spells that one straight from its record.
+
+// AppendOpening appends the JSON with which each report on a term of a machine begins; see [Machines].
+func AppendOpening(b []byte, name string, term int) []byte {
+	b = appendString(append(b, `{"machine":`...), name)
+	if term != 0 {
+		b = appendInt(b, `,"term":`, int64(term))
+	}
+	return b
+}
+
+// lead is the text before a count, padded so that one move writes it.
+type lead [16]byte
+
+func leadOf(text string) (l lead) {
+	copy(l[:], text)
+	return l
+}
+
+const (
+	storedText, missingText, atLeastText = `,"stored":`, `,"missing":`, `,"at_least":`
+	inGapsText, inTailText               = `,"in_gaps":`, `,"in_tail":`
+	gapCountText, tailCountText          = `,"gap_count":`, `,"tail_count":`
+)
+
+var (
+	storedLead, missingLead, atLeastLead = leadOf(storedText), leadOf(missingText), leadOf(atLeastText)
+	inGapsLead, inTailLead               = leadOf(inGapsText), leadOf(inTailText)
+	gapCountLead, tailCountLead          = leadOf(gapCountText), leadOf(tailCountText)
+)
+
+// countsRoom has room for a lead at any offset that a byte can hold, so no write needs a check.
+type countsRoom [256 + 2*len(lead{})]byte
+
+// lead writes one of some length, and returns the end.
+func (room *countsRoom) lead(at uint8, l *lead, length int) uint8 {
+	*(*lead)(room[at:]) = *l
+	return at + uint8(length)
+}
+
+// count writes one below [digits.Small], and returns the end.
+func (room *countsRoom) count(at uint8, count uint32) uint8 {
+	word, length := digits.SmallWord(count)
+	binary.LittleEndian.PutUint32(room[at:], word)
+	return at + length
+}
+
+// appendUsualCounts appends a report's counts, of which all but the first must be small.
+func appendUsualCounts(b []byte, c *subanswer.ShortCounts) []byte {
+	start := len(b)
+	b = digits.Reserve(b, len(countsRoom{}))
+	room := (*countsRoom)(b[start:])
+	*(*lead)(room[:]) = storedLead
+	at := uint8(digits.PutInt(room[:], len(storedText), int64(c.Stored)))
+	at = room.count(room.lead(at, &missingLead, len(missingText)), c.InGaps+c.InTail)
+	at = room.count(room.lead(at, &atLeastLead, len(atLeastText)), c.AtLeast)
+	at = room.count(room.lead(at, &inGapsLead, len(inGapsText)), c.InGaps)
+	at = room.count(room.lead(at, &inTailLead, len(inTailText)), c.InTail)
+	at = room.count(room.lead(at, &gapCountLead, len(gapCountText)), c.Gaps)
+	at = room.count(room.lead(at, &tailCountLead, len(tailCountText)), c.Tails)
+	return b[:start+int(at)]
+}
+
+func isFew(c *subanswer.ShortCounts) bool {
+	return max(uint64(c.InGaps)+uint64(c.InTail), uint64(c.AtLeast|c.Gaps|c.Tails)) < digits.Small
+}
+
+// appendJSONReports appends n reports from the first on.
+func (a *Answer) appendJSONReports(b []byte, s *scratch, first, n int) ([]byte, error) {
+	reports, openings := a.Reports[first:][:n], s.openings[:n]
+	a.Preload(reports)
+	clear(openings)
+	if len(a.Notes.Targets) == 0 && !a.Plain {
+		a.Machines.Openings(openings, reports)
+	}
+	var seen byte
+	for _, opening := range openings {
+		if opening != "" {
+			seen += opening[0]
+		}
+	}
+	runtime.KeepAlive(seen)
+	for i, from := range reports {
+		if first+i == 0 {
+			b = append(b, beforeReports...)
+		} else {
+			b = append(b, ',')
+		}
+		var counts subanswer.ShortCounts
+		holes, plain := a.ReadPlainReport(&counts, from)
+		if plain && openings[i] != "" && isFew(&counts) {
+			b = appendUsualCounts(append(b, openings[i]...), &counts)
+		} else {
+			holes = a.readReport(&s.report, first+i)
+			b = appendReport(b, &s.report)
+		}
+		if a.Head.HolesListed {
+			if err := wire.ReadHoles(&s.listing, holes); err != nil {
+				return b, err
+			}
+			b = appendHoles(b, &s.listing)
+		}
+		b = append(b, '}')
+	}
+	return b, nil
+}
