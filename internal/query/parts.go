@@ -252,7 +252,7 @@ func (r *partsRequest) code(c *coder) {
 		c.text(&part.Program)
 		codeList(c, &part.Selectors, func(c *coder, s *pointsRequest) {
 			s.codeFirst(c)
-			c.flags(&s.Question.ReportsHoles)
+			s.codeRest(c)
 		})
 	})
 }

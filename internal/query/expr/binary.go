@@ -20,6 +20,29 @@ func atAnyStep(op bounds.Operator) stepOperator {
 	return func(a, b bounds.Point, _ int) bounds.Point { return op(a, b) }
 }
 
+// operation is an operator, with its shortcut. That may be nil.
+type operation struct {
+	op       stepOperator
+	shortcut bounds.Shortcut
+}
+
+// set sets a point to the result of two that are not absent.
+func (o *operation) set(result, a, b *bounds.Point, step int) {
+	if o.shortcut == nil || !o.shortcut(result, a, b) {
+		*result = o.op(*a, *b, step)
+	}
+}
+
+// setAll does that for each step at which both series have a point. The result may be the first.
+func (o *operation) setAll(result, a, b []bounds.Point) {
+	result, b = result[:len(a)], b[:len(a)]
+	for step := range a {
+		if a[step].Presence != bounds.Absent && b[step].Presence != bounds.Absent {
+			o.set(&result[step], &a[step], &b[step], step)
+		}
+	}
+}
+
 func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 	if e.Op.IsSetOperator() {
 		return c.setOperator(e, s)
@@ -27,18 +50,22 @@ func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 	series, other, flipped := sides(e)
 	comparison, compares := comparisonOf(e)
 	arithmetic, known := bounds.Operators[e.Op.String()]
-	op := atAnyStep(arithmetic)
+	op, shortcut := atAnyStep(arithmetic), bounds.Shortcuts[e.Op.String()]
 	switch rest := c.restOfShare(e); {
 	case compares && e.ReturnBool:
-		op = atAnyStep(comparison.Bool)
+		op, shortcut = atAnyStep(comparison.Bool), comparison.BoolShortcut
 	case compares:
-		op = c.filterOperator(filter{comparison, c.judgeOf(series, s, true), c.judgeOf(other, s, false)})
+		f := filter{comparison, c.judgeOf(series, s, true), c.judgeOf(other, s, false)}
+		op = c.filterOperator(f)
+		if !f.judged() {
+			shortcut = comparison.FilterShortcut
+		}
 	case !known:
 		return c.fail(unsupported("the operator "+e.Op.String(), "it is for histograms, which are not stored"))
 	case flipped:
-		op = func(a, b bounds.Point, _ int) bounds.Point { return arithmetic(b, a) }
+		op, shortcut = func(a, b bounds.Point, _ int) bounds.Point { return arithmetic(b, a) }, shortcut.Flipped()
 	case rest != nil:
-		op, other = atAnyStep(bounds.Share), rest
+		op, shortcut, other = atAnyStep(bounds.Share), nil, rest
 	}
 	if compares && c.holes == ignoreHoles {
 		op = byShownValues(op, e.ReturnBool)
@@ -49,11 +76,13 @@ func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 	keepsName := compares && !e.ReturnBool
 	if !isScalar(other) {
 		hasSeries := func(matchers []*labels.Matcher) bool { return c.selector(matchers).hasSeries() }
-		m := matching{c.evaluation, e.VectorMatching, op, keepsName, slices.ContainsFunc(parser.ExtractSelectors(e), hasSeries)}
+		m := matching{c.evaluation, e.VectorMatching, operation{op, shortcut}, keepsName, slices.ContainsFunc(parser.ExtractSelectors(e), hasSeries)}
 		return both(c.node(series, s), c.node(other, s), m.combine)
 	}
-	n := c.stepwise(c.node(series, s), c.scalars([]parser.Expr{other}, s),
-		func(p bounds.Point, scalars []bounds.Point, step int) bounds.Point { return op(p, scalars[0], step) })
+	operand, how := c.node(series, s), operation{op, shortcut}
+	n := both(c.node(other, s.reduced()), operand, func(scalar, v vector, steps int) (vector, error) {
+		return v, c.each(len(v), steps, func(i int) { how.setAll(v[i].Points, v[i].Points, scalar[0].Points) })
+	})
 	if keepsName {
 		return n
 	}
@@ -120,7 +149,7 @@ func both(left, right node, combine func(left, right vector, steps int) (vector,
 type matching struct {
 	*evaluation
 	*parser.VectorMatching
-	op        stepOperator
+	operation
 	keepsName bool
 	// hasSeries tells that some operand may come from targets.
 	hasSeries bool
@@ -129,6 +158,7 @@ type matching struct {
 func (m matching) combine(many, one vector, steps int) (vector, error) {
 	if op := m.op; m.Card == parser.CardOneToMany {
 		many, one, m.op = one, many, func(a, b bounds.Point, step int) bounds.Point { return op(b, a, step) }
+		m.shortcut = m.shortcut.Flipped()
 	}
 	if err := m.checkManySide(many, one, steps); err != nil {
 		return nil, err
@@ -166,11 +196,7 @@ func (m matching) joinListed(many, one vector, steps int) (vector, error) {
 			for j, partner := range partners[i] {
 				s := &v[starts[i]+j]
 				s.Labels = m.labels(builder, many[i].Labels, partner.Labels)
-				for step, p := range many[i].Points {
-					if q := partner.Points[step]; p.Presence != bounds.Absent && q.Presence != bounds.Absent {
-						s.Points[step] = m.op(p, q, step)
-					}
-				}
+				m.setAll(s.Points, many[i].Points, partner.Points)
 			}
 		}
 		return nil
@@ -293,6 +319,9 @@ func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Oper
 		own, found := index[string(by.keyOf(nil, v[i]))]
 		found = found && (!v[i].isUnseen() || v[i].open().And(by.set()).IsEmpty())
 		for step, p := range v[i].Points {
+			if p.Presence == bounds.Absent {
+				continue
+			}
 			var match bounds.Point
 			if found {
 				match = there[own].Points[step]

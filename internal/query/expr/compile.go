@@ -271,7 +271,7 @@ func (c *compiler) scalar(value func(t int64) float64) node {
 	return func(at Instants) (vector, error) {
 		v, err := c.newVector(1, at.Count)
 		for i := 0; err == nil && i < at.Count; i++ {
-			v[0].Points[i] = bounds.Exactly(value(at.At(i)))
+			v[0].Points[i].SetExactly(value(at.At(i)))
 		}
 		return v, err
 	}
@@ -306,14 +306,6 @@ type pointFunction func(p bounds.Point, scalars []bounds.Point) bounds.Point
 
 // filtering is the node of an operator that works on each point by itself, and keeps the metric's name.
 func (c *compiler) filtering(operand node, scalars []node, f pointFunction) node {
-	return c.stepwise(operand, scalars,
-		func(p bounds.Point, scalars []bounds.Point, _ int) bounds.Point { return f(p, scalars) })
-}
-
-// stepwise is filtering for an operator that needs to know the step.
-func (c *compiler) stepwise(
-	operand node, scalars []node, f func(p bounds.Point, scalars []bounds.Point, step int) bounds.Point,
-) node {
 	return func(at Instants) (vector, error) {
 		scalarsAt, err := evaluateScalars(scalars, at)
 		if err != nil {
@@ -323,7 +315,7 @@ func (c *compiler) stepwise(
 		if err != nil {
 			return nil, err
 		}
-		return v, c.update(v, at.Count, func(p bounds.Point, step int) bounds.Point { return f(p, scalarsAt(step), step) })
+		return v, c.update(v, at.Count, func(p bounds.Point, step int) bounds.Point { return f(p, scalarsAt(step)) })
 	}
 }
 

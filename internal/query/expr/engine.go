@@ -126,7 +126,12 @@ type Series struct {
 
 // Exact reports whether no missing reading can change any point.
 func (s Series) Exact() bool {
-	return !slices.ContainsFunc(s.Points, func(p bounds.Point) bool { return !p.Settled() })
+	for i := range s.Points {
+		if !s.Points[i].IsSure() && !s.Points[i].Settled() {
+			return false
+		}
+	}
+	return true
 }
 
 // Notes are what an asker should know besides the figures.

@@ -16,7 +16,7 @@ import (
 func (e *evaluation) drawObserved(result *Result) {
 	for _, s := range result.Series {
 		for i := range s.Points {
-			if !s.Points[i].Settled() {
+			if !s.Points[i].IsSure() && !s.Points[i].Settled() {
 				s.Points[i] = bounds.Exactly(s.Points[i].Value())
 			}
 		}

@@ -157,10 +157,10 @@ func (r *runner) appendSeries(out []byte, v vector) ([]byte, error) {
 }
 
 // A runner sends its groups once they have so many halves, or keep so many points.
-const mostHalves, mostSpelled = 1 << 16, 1 << 17
+const mostHalves, mostSpelled = 1 << 16, 1 << 19
 
-// halfBytes is for a half whose tally is uncertain.
-const halfBytes = int64(unsafe.Sizeof(bounds.Half{})) + 448
+// halfBytes is for a half whose tally is uncertain, and spelledBytes for a point in a list that may have doubled.
+const halfBytes, spelledBytes = int64(unsafe.Sizeof(bounds.Half{})) + 448, 24
 
 func (r *runner) addHalves(out []byte, v vector) ([]byte, error) {
 	how, by, steps := r.Ending.Aggregator, grouping{r.Ending.By.Listed, r.Ending.By.AllBut}, r.remote.At.Count
@@ -175,7 +175,7 @@ func (r *runner) addHalves(out []byte, v vector) ([]byte, error) {
 		if how.Spells() {
 			r.spelled += len(group) * steps
 		}
-		err := r.pay(int64(len(r.groups)+1)*int64(steps)*halfBytes + 2*pointBytes*int64(r.spelled))
+		err := r.pay(int64(len(r.groups)+1)*int64(steps)*halfBytes + spelledBytes*int64(r.spelled))
 		if err != nil {
 			return nil, err
 		}

@@ -335,8 +335,8 @@ func (e *evaluation) ruleOut(v vector) error {
 			continue
 		}
 		certain := make([]bool, len(listed[i].Points))
-		for step, p := range listed[i].Points {
-			certain[step] = p.Presence == bounds.Certain
+		for step := range certain {
+			certain[step] = listed[i].Points[step].Presence == bounds.Certain
 		}
 		for _, j := range met[i] {
 			hidden[j].unseen.ruleOut(listed[i].Labels, certain)
@@ -363,9 +363,9 @@ func (e *evaluation) lend(v, hidden vector, first int) error {
 			if !v[i].isUnseen() {
 				ruledOut = u.besides[u.key(v[i].Labels)]
 			}
-			for step, p := range hidden[j].Points {
-				if ruledOut == nil || !ruledOut[step] {
-					orElse(&v[i].Points[first+step], p)
+			for step := range hidden[j].Points {
+				if hidden[j].Points[step].Presence != bounds.Absent && (ruledOut == nil || !ruledOut[step]) {
+					orElse(&v[i].Points[first+step], hidden[j].Points[step])
 				}
 			}
 		}

@@ -91,6 +91,10 @@ func (j *joiner) join(s *Series, partners vector, own int) (rows vector) {
 		if s.Points[step].Presence == bounds.Absent {
 			continue
 		}
+		if own == 1 && len(before) == 1 && before[0] == &partners[0] && partners[0].Points[step].Presence == bounds.Certain && !s.isUnseen() { // as at most steps
+			j.set(&rows[row].Points[step], &s.Points[step], &partners[0].Points[step], step)
+			continue
+		}
 		possible := partners
 		switch sure := partners[:own].firstCertain(step); {
 		case sure < 0:

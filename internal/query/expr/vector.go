@@ -46,7 +46,12 @@ func (v vector) bytes() (n int64) {
 // withoutAbsent drops the series that have no point.
 func (v vector) withoutAbsent() vector {
 	return slices.DeleteFunc(v, func(s Series) bool {
-		return !slices.ContainsFunc(s.Points, func(p bounds.Point) bool { return p.Presence != bounds.Absent })
+		for i := range s.Points {
+			if s.Points[i].Presence != bounds.Absent {
+				return false
+			}
+		}
+		return true
 	})
 }
 

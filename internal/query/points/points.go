@@ -48,6 +48,8 @@ type Question struct {
 	By Names
 	// Tally adds up the rows that agree in those.
 	Tally bool
+	// OnlyCounts says that the tallies need no sums. A node may ignore that.
+	OnlyCounts bool
 	// MaxRows is the most that the answer may have.
 	MaxRows int64
 	// Cuts gives a list that has more its first MaxRows, in the order of their labels. Otherwise it is refused.

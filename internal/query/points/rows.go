@@ -88,9 +88,13 @@ func (r Row) KeyBytes() int64 { return int64(len(r.key)) }
 // Points reads one for each bucket. An unseen row needs most too, for the number of series that each stands for.
 func (r Row) Points(points []bounds.Point, most []float64) error {
 	in := codec.Reader{B: r.parts[0]}
+	if most == nil {
+		bounds.ReadPoints(&in, points)
+		return in.Err()
+	}
 	for i := range points {
 		points[i] = bounds.ReadPoint(&in)
-		if most != nil && points[i].Presence != bounds.Absent {
+		if points[i].Presence != bounds.Absent {
 			most[i] = bounds.ReadFloat(&in)
 		}
 	}

@@ -212,10 +212,14 @@ func (w *Worker) addPoints(crowd hidden) error {
 			return most
 		})
 	}
+	if crowd == nil {
+		w.data = bounds.AppendPoints(w.data[:0], w.points)
+		return w.writeRow()
+	}
 	w.data = w.data[:0]
 	for i, p := range w.points {
 		w.data = p.Append(w.data)
-		if crowd != nil && p.Presence != bounds.Absent {
+		if p.Presence != bounds.Absent {
 			most, _ := crowd(i)
 			w.data = bounds.AppendFloat(w.data, most)
 		}
@@ -228,6 +232,8 @@ func (w *Worker) tallyPoints(crowd hidden) error {
 	for i := range row {
 		switch p := &w.points[i]; {
 		case p.Presence == bounds.Absent:
+		case crowd == nil && w.OnlyCounts:
+			row[i].AddCounted(p)
 		case crowd == nil:
 			row[i].Add(*p)
 		default:

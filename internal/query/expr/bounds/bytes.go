@@ -65,34 +65,57 @@ func ReadPoint(r *codec.Reader) (p Point) {
 	return p
 }
 
+// appendQuickly is [Point.Append], with short ways for a complete point that has one value.
+func (p *Point) appendQuickly(b []byte) []byte {
+	word := math.Float64bits(p.Lower)
+	below, above := int64(math.Float64bits(p.least)-word), int64(math.Float64bits(p.most)-word)
+	switch {
+	case p.Presence == Absent:
+		return append(b, 0)
+	case p.Missing != 0 || p.MayBeNaN || word != math.Float64bits(p.Upper):
+	case !p.lost:
+		return binary.LittleEndian.AppendUint64(append(b, byte(p.Presence)), word)
+	case uint64(below+64)|uint64(above+64) < 128: // so each is a varint of one byte
+		b = binary.LittleEndian.AppendUint64(append(b, byte(p.Presence)|lostBit), word)
+		return append(b, byte(below<<1^below>>63), byte(above<<1^above>>63))
+	}
+	return p.Append(b)
+}
+
 // AppendPoints appends each of some points.
 func AppendPoints(b []byte, points []Point) []byte {
 	for i := range points {
-		switch p := &points[i]; {
-		case p.Presence == Absent:
-			b = append(b, 0)
-		case p.Missing == 0 && p.isPlain():
-			b = AppendFloat(append(b, byte(p.Presence)), p.Lower)
-		default:
-			b = p.Append(b)
-		}
+		b = points[i].appendQuickly(b)
 	}
 	return b
 }
 
 // ReadPoints undoes [AppendPoints].
 func ReadPoints(r *codec.Reader, points []Point) {
+	beside := func(word uint64, varint byte) float64 {
+		return math.Float64frombits(word + uint64(int64(varint>>1)^-int64(varint&1)))
+	}
+	b := r.B
 	for i := range points {
-		switch b := r.B; {
+		p := &points[i]
+		*p = Point{}
+		switch {
 		case len(b) > 0 && b[0] == 0:
-			points[i], r.B = Point{}, b[1:]
+			b = b[1:]
 		case len(b) > 8 && b[0] == byte(Certain):
-			points[i], r.B = Point{}, b[9:]
-			points[i].Set(math.Float64frombits(binary.LittleEndian.Uint64(b[1:])), 0)
+			p.SetExactly(math.Float64frombits(binary.LittleEndian.Uint64(b[1:])))
+			b = b[9:]
+		case len(b) > 10 && b[0] == byte(Certain)|lostBit && b[9]|b[10] < 0x80:
+			word := binary.LittleEndian.Uint64(b[1:])
+			p.SetExactly(math.Float64frombits(word))
+			p.lost, p.least, p.most, b = true, beside(word, b[9]), beside(word, b[10]), b[11:]
 		default:
-			points[i] = ReadPoint(r)
+			r.B = b
+			*p = ReadPoint(r)
+			b = r.B
 		}
 	}
+	r.B = b
 }
 
 // appendBeside appends a number as its distance from another, which mostly is a few last digits.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
@@ -23,7 +24,9 @@ type Half struct {
 }
 
 type spelled struct {
-	points []Point
+	// points has so many, as [AppendPoints] writes them. That takes a fifth of their memory.
+	points []byte
+	count  int
 	crowds []Crowd
 }
 
@@ -45,7 +48,7 @@ func (h *Half) Most() float64 { return h.most }
 func (h *Half) Reset() {
 	*h = Half{spelled: h.spelled}
 	if h.spelled != nil {
-		h.spelled.points, h.spelled.crowds = h.spelled.points[:0], h.spelled.crowds[:0]
+		*h.spelled = spelled{points: h.spelled.points[:0], crowds: h.spelled.crowds[:0]}
 	}
 }
 
@@ -131,21 +134,24 @@ func (h *Half) addToMean(p *Point) {
 	}
 }
 
-func (h *Half) addCounted(p *Point) {
+func (h *Half) addCounted(p *Point) { h.tally.AddCounted(p) }
+
+// AddCounted is [Tally.Add] for a tally that is only to give a count.
+func (t *Tally) AddCounted(p *Point) {
 	if p.Presence == Certain && p.Missing == 0 {
-		h.tally.count++
+		t.count++
 	} else {
-		h.tally.Add(p.At(0))
+		t.Add(p.At(0))
 	}
 }
 
 func (h *Half) addSpelled(p *Point) {
 	s := h.spell()
-	s.points = append(s.points, *p)
+	s.points, s.count = p.appendQuickly(s.points), s.count+1
 }
 
-// isSure tells whether a point certainly is there, and is a number.
-func (p *Point) isSure() bool { return p.Presence == Certain && !p.MayBeNaN }
+// isCertainNumber tells whether a point certainly is there, and is a number.
+func (p *Point) isCertainNumber() bool { return p.Presence == Certain && !p.MayBeNaN }
 
 // Widest returns the bounds of a point with all that it has lost.
 func (p *Point) Widest() (least, most float64) { return p.widestBounds() }
@@ -164,7 +170,7 @@ func (h *Half) addToGreatest(p *Point) {
 	switch best := &h.best; {
 	case best.Presence == Absent:
 		*best = *p
-	case !best.isSure() || !p.isSure():
+	case !best.isCertainNumber() || !p.isCertainNumber():
 		*best = Aggregations["max"]([]Point{*best, *p})
 	case p.widestUpper() < best.widestLower():
 		best.Missing += p.Missing
@@ -177,7 +183,7 @@ func (h *Half) addToLeast(p *Point) {
 	switch best := &h.best; {
 	case best.Presence == Absent:
 		*best = *p
-	case !best.isSure() || !p.isSure():
+	case !best.isCertainNumber() || !p.isCertainNumber():
 		*best = Aggregations["min"]([]Point{*best, *p})
 	case p.widestLower() > best.widestUpper():
 		best.Missing += p.Missing
@@ -210,6 +216,7 @@ func (a Aggregator) Join(h, other *Half) {
 	if other.spelled != nil {
 		s := h.spell()
 		s.points, s.crowds = append(s.points, other.spelled.points...), append(s.crowds, other.spelled.crowds...)
+		s.count += other.spelled.count
 	}
 }
 
@@ -224,8 +231,8 @@ func (h *Half) Append(b []byte) []byte {
 	}
 	b = h.best.Append(h.tally.Append(b))
 	s := cmp.Or(h.spelled, &noneSpelled)
-	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(len(s.points))), uint64(len(s.crowds)))
-	b = AppendPoints(b, s.points)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.count)), uint64(len(s.crowds)))
+	b = codec.AppendSized(b, s.points)
 	for _, c := range s.crowds {
 		b = AppendFloat(c.Append(b), c.Most)
 	}
@@ -246,11 +253,10 @@ func (a Aggregator) Receive(h *Half, r *codec.Reader) {
 	h.tally.Receive(r)
 	other.best = ReadPoint(r)
 	a.Join(h, &other)
-	points, crowds := r.Int(len(r.B)), r.Int(len(r.B))
-	if points > 0 {
+	count, crowds, points := r.Int(len(r.B)), r.Int(len(r.B)), r.Sized()
+	if count > 0 {
 		s := h.spell()
-		s.points = slices.Grow(s.points, points)[:len(s.points)+points]
-		ReadPoints(r, s.points[len(s.points)-points:])
+		s.points, s.count = append(s.points, points...), s.count+count
 	}
 	for range crowds {
 		h.spell().crowds = append(h.spell().crowds, Crowd{ReadPoint(r), ReadFloat(r)})
@@ -260,6 +266,14 @@ func (a Aggregator) Receive(h *Half, r *codec.Reader) {
 // Finish returns the aggregation of a half that is not empty, which it may change. Only a quantile takes the parameter.
 func (a Aggregator) Finish(h *Half, parameter Point) Point {
 	s := cmp.Or(h.spelled, &noneSpelled)
+	var points []Point
+	if s.count > 0 {
+		room := spelledRooms.Get().(*[]Point)
+		defer spelledRooms.Put(room)
+		*room = slices.Grow((*room)[:0], s.count+len(s.crowds))
+		points = (*room)[:s.count]
+		ReadPoints(&codec.Reader{B: s.points}, points)
+	}
 	switch a {
 	case "min", "max":
 		return h.best
@@ -270,12 +284,14 @@ func (a Aggregator) Finish(h *Half, parameter Point) Point {
 	case "sum":
 		return h.withSigns(h.tally.Finish("sum"))
 	case "avg":
-		return h.mean(s.points)
+		return h.mean(points)
 	case "quantile":
-		return Aggregation(func(points []Point) Point { return Quantile(parameter, points) }).Among(string(a), s.points, s.crowds)
+		return Aggregation(func(points []Point) Point { return Quantile(parameter, points) }).Among(string(a), points, s.crowds)
 	}
-	return Aggregations[string(a)].Among(string(a), s.points, s.crowds)
+	return Aggregations[string(a)].Among(string(a), points, s.crowds)
 }
+
+var spelledRooms = sync.Pool{New: func() any { return new([]Point) }}
 
 func (h *Half) withSigns(sum Point) Point {
 	if h.marks&lowerIsNoMinusZero == 0 && sum.Lower == 0 {

@@ -59,6 +59,14 @@ var (
 // Exactly returns a point that is certainly there, and has a known value.
 func Exactly(v float64) Point { return Point{Lower: v, Upper: v, Flags: Flags{Certain, v != v, false}} }
 
+// SetExactly makes an absent point what [Exactly] returns.
+func (p *Point) SetExactly(v float64) {
+	p.Lower, p.Upper, p.Presence, p.MayBeNaN = v, v, Certain, v != v
+}
+
+// IsSure is a quick test for the usual point: a certain one with one value, which is a number. Such a point is settled.
+func (p *Point) IsSure() bool { return p.Presence == Certain && p.Lower == p.Upper && !p.MayBeNaN }
+
 // Settled reports whether the point has one known value, or is known to be absent.
 func (p Point) Settled() bool {
 	return p.Presence == Absent || p.Presence == Certain && (p.onlyNaN() || (p.Lower == p.Upper || p.Missing == 0 && p.Overflowed()) && !p.MayBeNaN)
