@@ -15,27 +15,15 @@ import (
 // So they only narrow while the operands' do, and a ruling lasts.
 
 func times(a, b Point) Point {
-	if a.isPlain() && b.isPlain() {
-		v, side := exact.Product(a.Lower, b.Lower)
-		return a.plainResult(&b, v, side)
-	}
-	if a.isSlightlyOff() && b.Lower == 1 && b.isPlain() { // as in a join that only brings labels
-		least, most := a.widestBounds()
-		return a.result(&b, a.Lower, least, most)
-	}
-	if a.isSlightlyOff() && b.isSlightlyOff() {
-		return endToEnd(&a, &b, exact.Product, b.Lower > 0, a.Lower > 0)
+	if multiplyInPlace(&a, &a, &b) {
+		return a
 	}
 	return Operator(product).carrying(a, b)
 }
 
 func over(a, b Point) Point {
-	if a.isPlain() && b.isPlain() {
-		v, side := exact.Quotient(a.Lower, b.Lower)
-		return a.plainResult(&b, v, side)
-	}
-	if a.isSlightlyOff() && b.isSlightlyOff() {
-		return endToEnd(&a, &b, exact.Quotient, b.Lower > 0, a.Lower < 0)
+	if divideInPlace(&a, &a, &b) {
+		return a
 	}
 	return Operator(quotient).carrying(a, b)
 }
@@ -91,7 +79,7 @@ func (p *Point) isSlightlyOff() bool {
 }
 
 // endToEnd is a short way to [Operator.carrying] for such points, given whether the result rises with each.
-func endToEnd(a, b *Point, f func(x, y float64) (float64, exact.Side), withA, withB bool) Point {
+func endToEnd(a, b *Point, f func(x, y float64) (float64, exact.Side), withA, withB bool) (v, least, most float64) {
 	a0, a1 := a.ends(withA)
 	b0, b1 := b.ends(withB)
 	v, side := f(a.Lower, b.Lower)
@@ -102,7 +90,7 @@ func endToEnd(a, b *Point, f func(x, y float64) (float64, exact.Side), withA, wi
 	if a1 != a.Lower || b1 != b.Lower {
 		most, above = f(a1, b1)
 	}
-	return a.result(b, v, stepped(least, below&exact.Below), stepped(most, above&exact.Above))
+	return v, stepped(least, below&exact.Below), stepped(most, above&exact.Above)
 }
 
 // ends returns the widest bounds of a finite point, in rising order or not.
@@ -127,12 +115,8 @@ func (op Operator) carrying(a, b Point) Point {
 
 // plus is [Add] for points that may have lost something, or lose something by it.
 func plus(a, b Point) Point {
-	if a.isPlain() && b.isPlain() {
-		v, side := exact.Plus(a.Lower, b.Lower)
-		return a.plainResult(&b, v, side)
-	}
-	if a.isSlightlyOff() && b.isSlightlyOff() {
-		return endToEnd(&a, &b, exact.Plus, true, true)
+	if addInPlace(&a, &a, &b) {
+		return a
 	}
 	return Operator(addition).carrying(a, b)
 }

@@ -10,17 +10,21 @@ import "github.com/lacuna-archive/lacuna/model/exact"
 type Shortcut func(result, a, b *Point) bool
 
 // Shortcuts holds those of PromQL's arithmetic that have one, by its spelling.
-var Shortcuts = map[string]Shortcut{
-	"+": func(r, a, b *Point) bool { return r.setArithmetic(a, b, exact.Plus, true, true) },
-	"-": func(r, a, b *Point) bool { return r.setArithmetic(a, b, difference, true, false) },
-	"*": func(r, a, b *Point) bool {
-		if b.Lower == 1 && b.isPlain() && (a.isPlain() || a.isSlightlyOff()) { // as in a join that only brings labels
-			r.setNeeding(a, b)
-			return true
-		}
-		return r.setArithmetic(a, b, exact.Product, b.Lower > 0, a.Lower > 0)
-	},
-	"/": func(r, a, b *Point) bool { return r.setArithmetic(a, b, exact.Quotient, b.Lower > 0, a.Lower < 0) },
+var Shortcuts = map[string]Shortcut{"+": addInPlace, "-": subtractInPlace, "*": multiplyInPlace, "/": divideInPlace}
+
+func addInPlace(r, a, b *Point) bool      { return r.setArithmetic(a, b, exact.Plus, true, true) }
+func subtractInPlace(r, a, b *Point) bool { return r.setArithmetic(a, b, difference, true, false) }
+
+func multiplyInPlace(r, a, b *Point) bool {
+	if b.Lower == 1 && b.isPlain() && (a.isPlain() || a.isSlightlyOff()) { // as in a join that only brings labels
+		r.setNeeding(a, b)
+		return true
+	}
+	return r.setArithmetic(a, b, exact.Product, b.Lower > 0, a.Lower > 0)
+}
+
+func divideInPlace(r, a, b *Point) bool {
+	return r.setArithmetic(a, b, exact.Quotient, b.Lower > 0, a.Lower < 0)
 }
 
 func difference(a, b float64) (float64, exact.Side) { return exact.Plus(a, -b) }
@@ -44,7 +48,8 @@ func (p *Point) setArithmetic(a, b *Point, f func(x, y float64) (float64, exact.
 			p.setResult(a, b, v, stepped(v, side&exact.Below), stepped(v, side&exact.Above))
 		}
 	case a.isSlightlyOff() && b.isSlightlyOff():
-		*p = endToEnd(a, b, f, withA, withB)
+		v, least, most := endToEnd(a, b, f, withA, withB)
+		p.setResult(a, b, v, least, most)
 	default:
 		return false
 	}
