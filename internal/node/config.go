@@ -64,6 +64,8 @@ type Config struct {
 	TidyEvery time.Duration
 	// SealAtOnce has the holes of every day leave memory after each checkpoint. It is for tests that have no months of data.
 	SealAtOnce bool
+	// AuditTotals has every use of running totals compared with the readings. It is for tests; see [totals.Config].
+	AuditTotals bool
 	// FS replaces the file system under Dir, for all but the folder's lock and Raft's own files.
 	FS vfs.FS
 }

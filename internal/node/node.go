@@ -33,6 +33,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
+	"github.com/lacuna-archive/lacuna/internal/query/totals"
 	"github.com/lacuna-archive/lacuna/internal/query/usage"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 )
@@ -198,6 +199,7 @@ func (n *Node) assemble() (err error) {
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
 		Asked: n.ingest.NoteQuestion, Worked: n.ledger.Worked, Now: n.keeper.Now, Connections: cfg.maxConnections(),
 		Programs: programs,
+		Totals: totals.Config{Memory: cfg.totalsMemory(), Audit: cfg.AuditTotals},
 	})
 	n.reads.Waiting = n.queries.DiskWait
 	n.queries.OnStarved(n.ingest.NoteStarved)

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/internal/query/totals"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -71,7 +73,7 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 		n := &testNode{cluster: c, name: fmt.Sprint("n", i)}
 		logger := slog.New(slog.DiscardHandler)
 		transport := peer.New(peer.Config{Name: n.name, Listener: listener, Logger: logger})
-		n.Service = New(Config{Transport: transport, Inventory: n, Cores: cores,
+		n.Service = New(Config{Transport: transport, Inventory: n, Cores: cores, Totals: totalsFor(t, i),
 			Logger: slog.New(slog.NewTextHandler(&c.log, nil))})
 		t.Cleanup(func() {
 			transport.Close()
@@ -96,6 +98,17 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 		n.Serve(n.runBarrier)
 	}
 	return c
+}
+
+var totalsMemory = flag.Int64("totals", 512<<20, "the memory of each node for running totals")
+
+// totalsFor has tests compare each use of running totals with the readings. One node in three has none.
+func totalsFor(t testing.TB, node int) totals.Config {
+	_, measures := t.(*testing.B)
+	if !measures && node%3 == 2 {
+		return totals.Config{}
+	}
+	return totals.Config{Memory: *totalsMemory, Audit: !measures}
 }
 
 // tell is [store.Options.Cohorts].

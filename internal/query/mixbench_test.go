@@ -27,6 +27,7 @@ import (
 
 var (
 	mixQuestions = flag.Int("questions", 2000, "questions of the mix that BenchmarkMix draws")
+	mixSettling  = flag.Int("settling", 2000, "questions that BenchmarkMix asks before it measures")
 	mixKind      = flag.String("mix", "levels", "the mix of BenchmarkMix: levels or over")
 	mixLate      = flag.Bool("late", false, "give each day of BenchmarkMix a second part, with one run in 50")
 	mixFormat    = flag.Int64("format", 3, "the format of BenchmarkMix's files; needs a -dir of its own")
@@ -179,7 +180,7 @@ func (h *headline) askAll(b *testing.B, questions []wire.Query, writes ...func()
 	return (processorTime() - began).Seconds() * 1000
 }
 
-// warmUp reads every page once, and derives all totals. It returns the processor time in milliseconds.
+// warmUp reads every page once, derives the totals of all slices, and asks some questions of the mix. It returns the processor time in milliseconds.
 func (h *headline) warmUp(b *testing.B) (spent float64) {
 	for _, s := range h.Streams {
 		for from := s.Start; from < h.now; from += sim.Week {
@@ -189,7 +190,7 @@ func (h *headline) warmUp(b *testing.B) (spent float64) {
 			}})
 		}
 	}
-	return spent
+	return spent + h.askAll(b, bench.Draw(h.Federation, bench.Mix(*mixKind), 2, h.now, *mixSettling))
 }
 
 // BenchmarkMix reports what each class of the headline run's questions costs, with means and
@@ -222,5 +223,10 @@ func BenchmarkMix(b *testing.B) {
 			b.ReportMetric(spent/float64(*mixQuestions), "ms-of-mix")
 		})
 	}
-	b.Logf("the mean question took %.2f ms", mean)
+	var bytes, derived, patched int64
+	for _, n := range h.nodes {
+		own, days, patches := n.totals.Stats()
+		bytes, derived, patched = bytes+own, derived+days, patched+patches
+	}
+	b.Logf("the mean question took %.2f ms; running totals took %d MB, with %d days derived and %d patched", mean, bytes>>20, derived, patched)
 }

@@ -27,6 +27,15 @@ func (r *Reader) EachHeadRun(i int, columns *tile.Set, span model.Span, visit fu
 	}
 }
 
+// UnfiledRuns is [Reader.BareRuns], but gives only the readings that are in no file yet. All tells that it knows of no others.
+func (r *Reader) UnfiledRuns(runs []model.Fact, i int, span model.Span) (_ []model.Fact, all bool) {
+	span = r.shown(i, span)
+	if span.Empty() {
+		return runs[:0], true
+	}
+	return r.withHead(runs[:0], i, span), r.sources[i].dirty && span.From >= r.sources[i].filedTo
+}
+
 // PrefetchContents asks memory for the groups that all parts have of the metric of source i. Finding them takes a few
 // steps that each wait for memory, and part after part those waits overlap.
 func (r *Reader) PrefetchContents(i int) {

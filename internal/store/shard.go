@@ -70,6 +70,7 @@ type Shard struct {
 	failedVolume *volumeError
 	postponed    []model.Fact
 	watches      watches
+	followers    followers
 }
 
 // Open opens the shard in a folder, or begins one. Damage is no error here, nor is a file that the disk fails to read:
@@ -99,6 +100,7 @@ func (s *Shard) Close() {
 	defer s.mu.Unlock()
 	release(s.parts)
 	s.parts, s.failure = nil, ErrClosed
+	s.followers.lose()
 	s.dictionary.Load().Close()
 	s.closeFlushed()
 }
@@ -152,9 +154,12 @@ func (s *Shard) Apply(facts []model.Fact) {
 func (s *Shard) apply(facts []model.Fact, l *loader) {
 	f := &facts[0]
 	src := s.toChange(f.Source)
+	if !src.dirty {
+		src.filedTo = src.timeline.Tail().From
+	}
 	if changed, ok := src.timeline.Continue(f); ok {
 		s.take(src, f)
-		s.watches.note(src.id, changed)
+		s.noteChange(src.id, changed)
 		facts = facts[1:]
 	}
 	for i := range facts {
@@ -166,7 +171,7 @@ func (s *Shard) apply(facts []model.Fact, l *loader) {
 	if len(facts) > 0 {
 		src.timeline.AddAll(facts, func(part model.Fact, changed model.Span) {
 			s.take(src, &part)
-			s.watches.note(src.id, changed)
+			s.noteChange(src.id, changed)
 		})
 	}
 }

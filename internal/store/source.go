@@ -23,13 +23,15 @@ type source struct {
 	endsWhole  bool    // nothing need be loaded for the time to which the timeline is limited
 	least, top float64 // of every stored value
 	headDays   daySet  // of the facts in the head
-	timeline   model.Timeline
-	sealed     *sealed    // if the timeline lacks holes
-	open       model.Fact // the newest run, if it has readings
-	id         model.SourceID
-	frozen     pile // being written to files
-	closed     pile
-	scrapes    *series.Head // the samples of a target's readings in the head
+	// filedTo is a time from which a dirty source has all its readings in the head.
+	filedTo  int64
+	timeline model.Timeline
+	sealed   *sealed    // if the timeline lacks holes
+	open     model.Fact // the newest run, if it has readings
+	id       model.SourceID
+	frozen   pile // being written to files
+	closed   pile
+	scrapes  *series.Head // the samples of a target's readings in the head
 }
 
 func newSource(id model.SourceID) *source {
@@ -90,6 +92,7 @@ func (s *source) close() {
 
 // freeze moves the whole head to frozen, where an earlier flush that failed may have left some.
 func (s *source) freeze() {
+	s.filedTo = s.timeline.Tail().From
 	s.close()
 	if s.frozen.facts == nil {
 		s.frozen = s.closed

@@ -83,7 +83,7 @@ func (s *Shard) applyLate(src *source, facts []model.Fact, l *loader) {
 	thawed.timeline.AddAll(facts, func(part model.Fact, changed model.Span) {
 		news = true
 		s.take(src, &part)
-		s.watches.note(src.id, changed)
+		s.noteChange(src.id, changed)
 	})
 	if news {
 		src.timeline, src.sealed, s.thawed = thawed.timeline, thawed.sealed, s.thawed+bytes
@@ -156,6 +156,7 @@ func (s *Shard) adopt(k *knowledge, l *loader) {
 	}
 	s.knowledge, s.dirty, s.headBytes, s.postponed, s.failedVolume = *k, nil, 0, nil, nil
 	s.sealedTo.Store(k.shelf.end())
+	s.followers.lose()
 	clear(s.headDays)
 	s.relist()
 	for _, id := range head {

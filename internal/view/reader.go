@@ -143,3 +143,25 @@ func (r *Reader) CountRetracted(i int, span model.Span) (total int64, _ error) {
 	}
 	return total, nil
 }
+
+// RecentRuns is [Reader.BareRuns] for whole slots whose readings have mostly just come. It reads no file if the head has
+// them all. It may use the memory of an earlier result.
+func (r *Reader) RecentRuns(room []model.Fact, i int, slots model.Span) ([]model.Fact, error) {
+	runs, all := r.store.UnfiledRuns(room, i, slots)
+	if all {
+		return runs, nil
+	}
+	f := &r.Sources[i]
+	unknown := slots.Length()
+	for k := range runs {
+		unknown -= int64(runs[k].Len()) * f.period
+	}
+	var few [8]model.Hole
+	for _, h := range f.Timeline.Holes(few[:0], f.life, slots) {
+		unknown -= h.Span().Intersect(slots).Length()
+	}
+	if unknown == 0 { // each slot has a reading in the head, or lies in a hole
+		return runs, nil
+	}
+	return r.BareRuns(i, slots)
+}

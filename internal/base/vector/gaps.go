@@ -27,7 +27,7 @@ func AppendWithin(dst []Span, trains []model.Train, window model.Span) []Span {
 
 // climb adds to dst the running sums of some steps, times a factor unless they are 0. It clears the steps, which are one more.
 func climb(dst, steps []float64, factor float64) {
-	whole, sum := len(dst)&^3, 0.0
+	whole, sum := blocks(len(dst)), 0.0
 	if whole > 0 {
 		sum = climbKernel(&dst[0], &steps[0], whole, factor)
 	}

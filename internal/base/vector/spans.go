@@ -104,3 +104,23 @@ func (s *Sums) stepOf(v, factor float64) (step float64, ok bool) {
 	}
 	return exact.Digits(v, exact.Power(s.places))
 }
+
+// RaiseSteps adds to each sum all the steps up to its own, times a factor, in units of some place. The steps are whole
+// numbers, no sum of them is larger than size, and that is at most 2⁵². An infinite factor raises the sums where the steps
+// do not add up to 0. There is one step more than there are sums, and all are 0 afterwards.
+func (s *Sums) RaiseSteps(steps []float64, size, factor float64, places int) {
+	scale, ok := 1.0, true
+	if !math.IsInf(factor, 0) {
+		scale, ok = s.Room(size*factor, places)
+	}
+	if ok {
+		climb(s.Units, steps, factor*scale)
+		return
+	}
+	var sum float64
+	for i := range s.Units {
+		sum += steps[i]
+		s.AddProduct(i, int64(sum), int64(factor), places)
+	}
+	clear(steps[:len(s.Units)+1])
+}

@@ -49,6 +49,8 @@ type task struct {
 	rows   []uint8
 	// machines is set if several sources are terms of one machine. It has each source's place among those; see terms.go.
 	machines []joinedTerm
+	// sheaves, if any, take the place of the shard and the sources; see totals.go.
+	sheaves []sheaf
 }
 
 // taskSize returns the number of sources in a task.
@@ -56,14 +58,20 @@ func taskSize(sources int, each time.Duration, idleCores int) int {
 	if fit := int(2 * maxTaskCost / each); fit < pageSources/4 { // fewer than a page take as long as a page
 		return max(fit, 1)
 	}
-	target, total := lightTaskCost, time.Duration(sources)*each
+	target := taskCost(time.Duration(sources)*each, idleCores)
+	return min(max(int(target/each)/pageSources, 1)*pageSources, maxTaskSources)
+}
+
+// taskCost returns how long the tasks of some work should be.
+func taskCost(total time.Duration, idleCores int) time.Duration {
+	target := lightTaskCost
 	if total > sched.LightCost {
 		target = maxTaskCost
 	}
 	if idleCores > 1 { // smaller tasks cost more in all, so they are only for cores that have nothing else to do
 		target = min(target, max(total/time.Duration(idleCores), lightTaskCost))
 	}
-	return min(max(int(target/each)/pageSources, 1)*pageSources, maxTaskSources)
+	return target
 }
 
 // divide sorts the sources into groups, and cuts them into tasks. It returns their expected cost.

@@ -16,6 +16,11 @@ const (
 	chainsDayCost = 1200 * time.Nanosecond // what lies between a source's chains in a day
 	// A slice's totals for one bucket, for a day that has an edge, and for one slot of a peak.
 	totalBucketCost, totalDayCost, totalSlotCost = 200 * time.Nanosecond, 6 * time.Microsecond, 5 * time.Nanosecond
+	// With running totals: a slice, and a bucket, a day or a slot of a peak there; a source's report, and a day of its holes
+	// if it has a long hold; deriving a day, and a source there.
+	sheafCost, sheafBucketCost, sheafDayCost, sheafSlotCost = 2 * time.Microsecond, 60 * time.Nanosecond, 300 * time.Nanosecond, time.Nanosecond
+	reportCost, heldDayCost                                 = 40 * time.Nanosecond, 100 * time.Nanosecond
+	derivedDayCost, derivedLaneCost                         = 20 * time.Microsecond, 300 * time.Nanosecond
 	// finestPace is the time between readings that estimates assume at least. A finer period mostly
 	// stands for times that jitter.
 	finestPace = 10_000
@@ -80,4 +85,17 @@ func (q *Question) levelCost(like *catalog.Stream) time.Duration {
 		cost += q.GroupCost()
 	}
 	return cost
+}
+
+// sheafCost estimates the processor time for so many sources that running totals serve, of which some days are lacking.
+func (q *Question) sheafCost(sources, lacking int, like *catalog.Stream) time.Duration {
+	n := time.Duration(sources)
+	cost := sheafCost + time.Duration(q.Buckets)*sheafBucketCost + q.days()*sheafDayCost + n*reportCost
+	if like.Hold != like.Period {
+		cost += n * (sourceCost + q.days()*heldDayCost)
+	}
+	if !q.LevelReduction().Additive() {
+		cost += q.slots(like) * sheafSlotCost
+	}
+	return cost + time.Duration(lacking)*(derivedDayCost+n*derivedLaneCost)
 }

@@ -56,6 +56,9 @@ func (s *scan) expectedBytes() int {
 		}
 		if !s.CellsOnly && s.Detail != wire.DetailSummary {
 			bytes += len(t.sources) * report
+			for k := range t.sheaves {
+				bytes += t.sheaves[k].Size() * report
+			}
 		}
 	}
 	return min(bytes, most)

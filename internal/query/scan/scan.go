@@ -12,8 +12,10 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/internal/query/totals"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -61,10 +63,13 @@ func (in *Input) TrustedPauses() bool { return in.trustedPauses.Load() }
 // Scanner scans for one node. It is safe for concurrent use.
 type Scanner struct {
 	scheduler *sched.Scheduler
+	totals    *totals.Keeper
 }
 
-// New returns a scanner that works on the given scheduler.
-func New(scheduler *sched.Scheduler) *Scanner { return &Scanner{scheduler: scheduler} }
+// New returns a scanner that works on a scheduler, with some running totals.
+func New(scheduler *sched.Scheduler, totals *totals.Keeper) *Scanner {
+	return &Scanner{scheduler, totals}
+}
 
 // scan is one question in progress.
 type scan struct {
@@ -73,7 +78,10 @@ type scan struct {
 	groups    map[string]*group // by key
 	key       []byte
 	ofSources []*group // is reused while tasks are made
+	lanes     []uint8  // likewise
 	tasks     []task
+	summed    *totals.Question // if any task has sheaves
+	audits    bool
 	holes     atomic.Int64 // counted so far
 	sources   atomic.Int64 // likewise
 	bytes     atomic.Int64 // written so far
@@ -84,6 +92,8 @@ type worker struct {
 	folder
 	cells  []model.Cell
 	levels levelWork
+	totals totals.Worker
+	share  level.Share // to which totals add
 	alone  [pageSources]group
 	holes  []model.Hole
 	series subanswer.ColumnWriter
@@ -103,6 +113,7 @@ const taskBytes = 8 << 10
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
 	s := &scan{Question: q, Input: in, groups: map[string]*group{}}
 	cost := s.divideTerms()
+	cost += s.divideTotals(sc.totals, sc.scheduler.IdleCores())
 	cost += s.divide(sc.scheduler.IdleCores())
 	out := reply{prefix: in.Prefix, expected: s.expectedBytes()}
 	return sc.runTasks(ctx, s, &out, len(s.tasks), cost, func(i int, w *worker) error { return s.run(ctx, &s.tasks[i], w) })
@@ -172,6 +183,9 @@ func (s *scan) account(written int) error {
 }
 
 func (s *scan) run(ctx context.Context, t *task, w *worker) error {
+	if t.sheaves != nil {
+		return s.runTotals(ctx, t, w)
+	}
 	for i := range t.sources {
 		if i == 0 || t.sources[i].Stream != t.sources[i-1].Stream {
 			vector.PrefetchAt(t.sources[i].Stream)

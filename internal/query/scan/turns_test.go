@@ -25,7 +25,7 @@ func TestEachTaskIsWrittenOnceWhateverItWasExpectedToCost(t *testing.T) {
 			in := &Input{Memory: memory.NewAccount(1<<30).Open(t.Context(), "asker"), MaxBytes: 1 << 30}
 			defer in.Memory.Release()
 			began := time.Now()
-			got, err := New(scheduler).runTasks(t.Context(), &scan{Input: in}, new(reply), tasks, c.expected, func(i int, w *worker) error {
+			got, err := New(scheduler, nil).runTasks(t.Context(), &scan{Input: in}, new(reply), tasks, c.expected, func(i int, w *worker) error {
 				time.Sleep(c.each)
 				w.out = append(w.out, bytes.Repeat([]byte{byte(i)}, c.bytes)...)
 				return nil

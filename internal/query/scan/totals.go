@@ -1,0 +1,222 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/internal/query/totals"
+	"github.com/lacuna-archive/lacuna/internal/view"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// sheaf is some sources of one slice and group, which running totals serve.
+type sheaf struct {
+	totals.Sheaf
+	shard view.Shard
+	group *group
+	cost  time.Duration
+}
+
+// mayUseTotals tells whether the question is one that running totals can answer.
+func (q *Question) mayUseTotals() bool {
+	return q.Level && q.Across == model.AcrossSum && !q.ByMachine() && q.Buckets <= totals.MostBuckets
+}
+
+// divideTotals takes what running totals serve out of the selected sources, and adds tasks for it. It returns their
+// expected cost.
+func (s *scan) divideTotals(keeper *totals.Keeper, idleCores int) (total time.Duration) {
+	if !s.mayUseTotals() {
+		return 0
+	}
+	var sheaves []sheaf
+	var left []catalog.Selected
+	for i := range s.Selected {
+		rest := s.Selected[i]
+		if len(rest.Sources) > 0 {
+			sheaves, rest = s.takeSheaves(keeper, sheaves, &s.Selected[i])
+		}
+		if len(rest.Sources) > 0 {
+			left = append(left, rest)
+		}
+	}
+	if len(sheaves) == 0 {
+		return 0
+	}
+	s.Selected, s.audits = left, keeper.Audit
+	s.summed = &totals.Question{Grid: s.Grid, Then: s.Then, Inventory: s.Inventory, Reports: !s.CellsOnly}
+	slices.SortStableFunc(sheaves, func(a, b sheaf) int { return cmp.Compare(a.group.member.ID, b.group.member.ID) })
+	for i := range sheaves {
+		total += sheaves[i].cost
+	}
+	target := taskCost(total, idleCores)
+	for len(sheaves) > 0 {
+		var t task
+		n, cost := 0, time.Duration(0)
+		for ; n < len(sheaves) && cost < target; n++ {
+			cost += sheaves[n].cost
+			if g := sheaves[n].group; n == 0 || g != sheaves[n-1].group {
+				t.groups, g.tasks, cost = append(t.groups, g), g.tasks+1, cost+s.GroupCost()
+			}
+		}
+		t.sheaves, sheaves = sheaves[:n], sheaves[n:]
+		s.tasks = append(s.tasks, t)
+	}
+	return total
+}
+
+// takeSheaves appends those of a slice, and returns the sources that are left.
+func (s *scan) takeSheaves(keeper *totals.Keeper, sheaves []sheaf, selected *catalog.Selected) (_ []sheaf, left catalog.Selected) {
+	roster := keeper.Roster(selected, s.Inventory)
+	if roster == nil || !roster.Serves(s.Span, s.WithinLives) {
+		return sheaves, *selected
+	}
+	first, shard := len(sheaves), s.Shards[selected.Slice.Shard]
+	all, fit := roster.All()
+	if all == fit && s.wantsWhole(*selected) {
+		sheaves = append(sheaves, sheaf{Sheaf: totals.Sheaf{Roster: roster, Lanes: all}, shard: shard, group: s.groupOf(selected.Sources[0].Machine)})
+	} else {
+		s.ofSources, s.lanes = s.appendGroups(s.ofSources[:0], selected), roster.Places(s.lanes[:0], selected.Sources)
+		for i, lane := range s.lanes {
+			if !fit.Has(int(lane)) {
+				continue
+			}
+			at := len(sheaves) - 1
+			for at >= first && sheaves[at].group != s.ofSources[i] {
+				at--
+			}
+			if at < first {
+				at, sheaves = len(sheaves), append(sheaves, sheaf{Sheaf: totals.Sheaf{Roster: roster}, shard: shard, group: s.ofSources[i]})
+			}
+			sheaves[at].Lanes.Flip(int(lane))
+		}
+	}
+	var served totals.Lanes
+	admitted := sheaves[:first]
+	for _, own := range sheaves[first:] {
+		lacking, ok := keeper.Admit(own.Sheaf, s.Span)
+		if ok {
+			own.cost = s.sheafCost(own.Size(), lacking, selected.Sources[0].Stream)
+			admitted, served = append(admitted, own), totals.Either(served, own.Lanes)
+		}
+	}
+	if len(admitted) == first {
+		return admitted, *selected
+	}
+	left = *selected
+	left.Sources, left.Whole = nil, false
+	if served == all {
+		return admitted, left
+	}
+	for i, lane := range s.lanes {
+		if !served.Has(int(lane)) {
+			left.Sources = append(left.Sources, selected.Sources[i])
+		}
+	}
+	return admitted, left
+}
+
+// runTotals runs a task that has sheaves.
+func (s *scan) runTotals(ctx context.Context, t *task, w *worker) error {
+	work := &w.levels
+	work.merger.Budget.Memory = s.Memory
+	defer func() { work.merger.Budget.Memory = nil }()
+	defer w.totals.Forget()
+	var sum subanswer.Totals
+	for rest := t.sheaves; len(rest) > 0; {
+		g, share := rest[0].group, &w.share
+		share.Reset(s.Grid, s.LevelReduction(), &s.levelStretch(g, 0).walked)
+		for ; len(rest) > 0 && rest[0].group == g; rest = rest[1:] {
+			err := s.addSheaf(ctx, w, &rest[0], &sum)
+			if err != nil {
+				return err
+			}
+		}
+		err := w.totals.Flush(s.summed, share)
+		if err == nil {
+			err = s.deliverShare(w, g, 0, share)
+		}
+		if err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	if !s.CellsOnly {
+		w.out = subanswer.AppendTotals(w.out, sum)
+	}
+	return nil
+}
+
+// addSheaf adds a sheaf to the worker's share and its counts to a sum, and writes its reports.
+func (s *scan) addSheaf(ctx context.Context, w *worker, own *sheaf, sum *subanswer.Totals) error {
+	if s.audits {
+		err := s.audit(ctx, own)
+		if err != nil {
+			return err
+		}
+	}
+	sources, list := int64(own.Size()), false
+	ok, err := w.totals.Open(ctx, own.shard, &own.Sheaf, s.summed, &w.share, func(holes int64) bool {
+		list = s.mayList(s.holes.Load()+holes, s.sources.Load()+sources)
+		return list
+	})
+	if err != nil {
+		return err
+	} else if !ok {
+		return s.readSheaf(ctx, w, own, func() {
+			if !s.CellsOnly {
+				s.writeReports(w)
+			}
+		})
+	}
+	defer w.totals.Close()
+	if !s.CellsOnly {
+		s.writeSheafReports(w, own, list, sum)
+	}
+	return nil
+}
+
+// readSheaf adds a sheaf to the worker's share from its sources, and counts those unless the question wants only cells.
+// It calls done while they are open.
+func (s *scan) readSheaf(ctx context.Context, w *worker, own *sheaf, done func()) error {
+	defer func() { w.levels.merger.Budget.Memory = s.Memory }()
+	return s.withLevels(ctx, own.shard, own.Roster.Sources(nil, own.Lanes), w, func() error {
+		shares := []level.Share{w.share}
+		err := w.levels.Add(ctx, shares, func(int) int { return 0 })
+		w.share = shares[0]
+		if err == nil && !s.CellsOnly {
+			err = s.countLevels(ctx, w)
+		}
+		if err == nil {
+			done()
+		}
+		return err
+	})
+}
+
+func (s *scan) writeSheafReports(w *worker, own *sheaf, list bool, sum *subanswer.Totals) {
+	total, broken := w.totals.Total()
+	sum.Add(subanswer.Totals(total))
+	list = s.mayList(s.holes.Add(total.Gaps+total.Tails), s.sources.Add(int64(own.Size()))) && list
+	if s.Detail == wire.DetailSummary {
+		return
+	}
+	var tally subanswer.Tally
+	for lane := range own.Lanes.All {
+		machine, n := w.totals.Report(lane)
+		tally.Totals, tally.LimitsBroken = subanswer.Totals(*n), broken.Has(lane)
+		if !tally.LimitsBroken && n.Missing() == 0 {
+			continue
+		}
+		var listing *wire.Report
+		if list {
+			listing = &w.report
+			listing.ListHoles(w.totals.Holes(lane, s.Span))
+		}
+		w.out = subanswer.AppendReport(w.out, machine, &tally, listing)
+	}
+}

@@ -1,0 +1,339 @@
+package totals
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/view"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// book has the records of one slice and metric. Every lane is in one state in all of them.
+type book struct {
+	keeper *Keeper
+	// planned is the newest roster that a question has asked for.
+	planned atomic.Pointer[Roster]
+	used    atomic.Int64 // the keeper's clock
+
+	mu       sync.Mutex
+	roster   *Roster // of the records
+	follower *view.Follower
+	// version rises whenever changes are taken from the follower.
+	version uint64
+	days    map[int64][]entry // by midnight
+	// limits has those of each lane that still hold, and broken the lanes that have broken one.
+	limits []model.Limits
+	broken Lanes
+	// redeclared tells that the limits are yet to be read for the roster.
+	redeclared bool
+	// failures counts the records that unfit lanes have kept from being made.
+	failures int
+	closed   bool
+}
+
+// entry is the record of some lanes, or else how often it has been asked for.
+type entry struct {
+	lanes Lanes
+	*record
+	asked int
+	used  int64
+}
+
+// entryBytes is the memory of an entry, with its share of the book's.
+const entryBytes = 128
+
+func (e *entry) bytes() int64 {
+	if e.record == nil {
+		return entryBytes
+	}
+	return entryBytes + e.record.bytes()
+}
+
+// lookUp returns the entry of some lanes in a day, or nil. That counts as a use.
+func (b *book) lookUp(midnight int64, lanes Lanes, now int64) *entry {
+	entries := b.days[midnight]
+	for i := range entries {
+		if entries[i].lanes == lanes {
+			entries[i].used = now
+			return &entries[i]
+		}
+	}
+	return nil
+}
+
+// find is lookUp, but adds the entry if need be.
+func (b *book) find(midnight int64, lanes Lanes, now int64) *entry {
+	e, entries := b.lookUp(midnight, lanes, now), b.days[midnight]
+	if e != nil {
+		return e
+	}
+	if b.days == nil {
+		b.days = map[int64][]entry{}
+	}
+	b.days[midnight] = append(entries, entry{lanes: lanes, used: now})
+	b.keeper.bytes.Add(entryBytes)
+	return &b.days[midnight][len(entries)]
+}
+
+func (b *book) set(e *entry, r *record) {
+	before := e.bytes()
+	e.record = r
+	b.keeper.bytes.Add(e.bytes() - before)
+}
+
+// remove deletes the entries for which gone is true.
+func (b *book) remove(gone func(midnight int64, e *entry) bool) {
+	for midnight, entries := range b.days {
+		b.days[midnight] = slices.DeleteFunc(entries, func(e entry) bool {
+			goes := gone(midnight, &e)
+			if goes {
+				b.keeper.bytes.Add(-e.bytes())
+			}
+			return goes
+		})
+	}
+	maps.DeleteFunc(b.days, func(_ int64, entries []entry) bool { return len(entries) == 0 })
+}
+
+// forget drops the records that have a lane in some time. They are derived again when a question needs them.
+func (b *book) forget(lane int, span model.Span) {
+	for midnight, entries := range b.days {
+		for i := range entries {
+			e := &entries[i]
+			if e.lanes.Has(lane) && midnight < span.To && midnight+model.Day > span.From {
+				b.set(e, nil)
+			}
+		}
+	}
+}
+
+// reset forgets all that rests on facts.
+func (b *book) reset() {
+	b.remove(func(_ int64, e *entry) bool { return e.record != nil })
+	if b.follower != nil {
+		b.follower.Stop()
+	}
+	b.roster, b.follower, b.limits, b.broken = nil, nil, nil, Lanes{}
+	b.version++
+}
+
+// state is the records of some lanes in consecutive days, all of one state of the facts.
+type state struct {
+	// records is nil for a day in which none of the lanes is alive.
+	records []*record
+	broken  Lanes
+	version uint64
+}
+
+// errUnserved says that the question must be answered from the readings.
+var errUnserved = errors.New("no running totals serve")
+
+// derivedTogether is how many days are derived before other questions may use the book.
+const derivedTogether = 8
+
+// read sets a state to the records of some lanes in a span. They have every fact that the shard had when read was called.
+func (b *book) read(ctx context.Context, st *state, m *maker, shard view.Shard, s *Sheaf, q *Question) error {
+	// Writes may spoil records as quickly as they are derived.
+	for range mostDays/derivedTogether + 4 {
+		complete, err := b.readSome(st, m, shard, s, q)
+		if complete || err != nil {
+			return err
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return errUnserved
+}
+
+// readSome is read, but derives only a few of the records that are lacking.
+func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Question) (complete bool, _ error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	followed, sealed, err := view.Followed(shard, b.follower, q.From-s.Roster.reach)
+	if err != nil || b.closed || sealed && !b.keeper.Audit || s.Roster != b.roster && s.Roster != b.planned.Load() {
+		return false, errUnserved
+	}
+	if !followed {
+		b.reset()
+	}
+	defer m.close()
+	m.changes, m.unfit = m.changes[:0], Lanes{}
+	days, now := q.Whole(model.Day), b.keeper.now()
+	if s.Roster != b.roster {
+		err = b.adopt(m, shard, s.Roster)
+	}
+	lacking := b.look(st, s.Lanes, days, now)
+	if err == nil && (b.redeclared || lacking > 0 || b.follower.Changed()) {
+		err = b.catchUp(m, shard, s.Lanes, days, lacking > 0)
+		lacking = b.look(st, s.Lanes, days, now)
+	}
+	if err != nil {
+		b.reset()
+		return false, errUnserved
+	}
+	st.broken, st.version = b.broken, b.version
+	if lacking == 0 || !isEmpty(without(s.Lanes, m.lanes)) {
+		return lacking == 0, nil
+	}
+	if m.InPages() && !b.keeper.Audit {
+		return false, errUnserved
+	}
+	return lacking <= derivedTogether, b.derive(st, m, s.Lanes, days, q.Inventory)
+}
+
+// look gives a state the records that the book has, and returns how many it lacks.
+func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking int) {
+	st.records = st.records[:0]
+	for midnight := days.From; midnight < days.To; midnight += model.Day {
+		var r *record
+		alive := both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
+		if !isEmpty(alive) {
+			r = b.find(midnight, alive, now).record
+			if r == nil {
+				lacking++
+			}
+		}
+		st.records = append(st.records, r)
+	}
+	return lacking
+}
+
+// derive makes the first records that a state lacks, from the maker's snapshot.
+func (b *book) derive(st *state, m *maker, lanes Lanes, days model.Span, declared *inventory.Snapshot) error {
+	var neighbour *record
+	for i, left := 0, derivedTogether; i < len(st.records) && left > 0; i++ {
+		midnight := days.From + int64(i)*model.Day
+		alive := both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
+		if st.records[i] == nil && !isEmpty(alive) {
+			if neighbour == nil && i+1 < len(st.records) {
+				neighbour = st.records[i+1]
+			}
+			r, err := m.derive(alive, midnight, b.limits, neighbour, declared)
+			if err != nil {
+				return err
+			} else if r == nil {
+				b.exclude(m.unfit)
+				return errUnserved
+			}
+			b.set(b.find(midnight, alive, b.keeper.now()), r)
+			b.keeper.derived.Add(1)
+			st.records[i], left = r, left-1
+		}
+		neighbour = st.records[i]
+	}
+	return nil
+}
+
+// exclude leaves some lanes out of later questions, and after a few such failures all.
+func (b *book) exclude(unfit Lanes) {
+	const mostFailures = 8
+	r := b.roster
+	b.failures++
+	if b.failures >= mostFailures {
+		unfit = r.all
+	}
+	next := newRoster(b, r.declared, r.revision, r.horizon, Either(unfit, r.unfit))
+	b.planned.CompareAndSwap(r, next)
+}
+
+// kept returns the days from the first record to the last, with those of a span.
+func (b *book) kept(span model.Span) model.Span {
+	for midnight := range b.days {
+		span = model.Span{From: min(span.From, midnight), To: max(span.To, midnight+model.Day)}
+	}
+	return model.Span{From: max(span.From-b.roster.reach, b.roster.horizon), To: span.To}
+}
+
+// catchUp patches all records, and leaves the maker with the snapshot that they then agree with. If records are to be
+// derived, that has some lanes in some days.
+func (b *book) catchUp(m *maker, shard view.Shard, lanes Lanes, days model.Span, derives bool) error {
+	r, span := b.roster, b.kept(days)
+	m.changes, b.version = b.follower.Take(m.changes), b.version+1
+	wanted, taken := lanesOf(m.changes), len(m.changes)
+	if b.redeclared {
+		wanted, b.redeclared = r.all, false
+	} else if derives {
+		wanted = Either(wanted, lanes)
+	}
+	// The snapshot may have later changes too, which the follower will tell again.
+	for {
+		err := m.open(shard, r, wanted, span)
+		if err != nil {
+			return err
+		}
+		m.changes = b.follower.Peek(m.changes[:taken])
+		if !m.FollowedBy(b.follower) {
+			return errUnserved
+		} else if isEmpty(without(lanesOf(m.changes), wanted)) {
+			break
+		}
+		m.close()
+		wanted = r.all
+	}
+	b.checkLimits(m)
+	return b.patch(m)
+}
+
+func lanesOf(changes []view.Change) (lanes Lanes) {
+	for _, c := range changes {
+		include(&lanes, c.Source)
+	}
+	return lanes
+}
+
+// checkLimits takes the limits of the snapshot's lanes, and forgets the records that rest on others.
+func (b *book) checkLimits(m *maker) {
+	known := len(b.limits)
+	b.limits = append(b.limits, make([]model.Limits, len(b.roster.sources)-known)...)
+	for i, lane := range m.laneAt {
+		limits, broken := b.roster.sources[lane].Limits(m.Extremes(i))
+		if int(lane) < known && limits != b.limits[lane] {
+			b.forget(int(lane), model.Always)
+		}
+		b.limits[lane] = limits
+		if broken != b.broken.Has(int(lane)) {
+			b.broken.Flip(int(lane))
+		}
+	}
+}
+
+// patch gives all records the maker's changes.
+func (b *book) patch(m *maker) error {
+	hull := model.Span{From: model.Forever}
+	for i := range m.changes {
+		c := &m.changes[i]
+		c.Span = m.touched(*c)
+		hull = model.Span{From: min(hull.From, c.From), To: max(hull.To, c.To)}
+	}
+	hull = hull.Intersect(m.Span())
+	for midnight := model.Floor(hull.From, model.Day); midnight < hull.To; midnight += model.Day {
+		entries := b.days[midnight]
+		for i := range entries {
+			e := &entries[i]
+			if e.record == nil {
+				continue
+			}
+			r, err := m.patch(e.record, m.changes)
+			if err != nil {
+				return err
+			} else if r != e.record {
+				b.set(e, r)
+				b.keeper.patched.Add(1)
+			}
+		}
+	}
+	return nil
+}
+
+// unchanged tells whether a state still has all the facts, up to those of a snapshot.
+func (b *book) unchanged(st *state, r *view.Reader) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return st.version == b.version && r.FollowedBy(b.follower) && !b.follower.Changed()
+}

@@ -1,0 +1,136 @@
+package totals
+
+import (
+	"math"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// curve is the summed level of some sheaves in each slot, for peaks and percentiles.
+type curve struct {
+	pace
+	scale
+	origin int64 // the first midnight
+	days   int
+	// records has each sheaf's days, one sheaf after another.
+	records []*record
+}
+
+func (c *curve) Period() int64 { return c.period }
+
+// steps has, for each slot of a day, by how much some sums of doubts differ from the slot before. They are 0 between uses.
+type steps struct {
+	observed, lower, upper, unboundedDown, unboundedTop []float64
+	// bounds is room for the step of each class and doubt.
+	bounds [256][4]float64
+}
+
+var idleSteps = sync.Pool{New: func() any { return new(steps) }}
+
+// stepsIn returns some steps, which it makes long enough for so many slots.
+func stepsIn(list *[]float64, slots int) []float64 {
+	if len(*list) <= slots {
+		*list = make([]float64, slots+1)
+	}
+	return *list
+}
+
+// AddTo is that of [level.Slotted].
+func (c *curve) AddTo(to level.Slots) {
+	first, n := to.Range()
+	day := int((first*c.period - c.origin) / model.Day)
+	from := int(first - (c.origin+int64(day)*model.Day)/c.period)
+	s := idleSteps.Get().(*steps)
+	var size float64
+	var has [5]bool
+	for i := day; i < len(c.records); i += c.days {
+		r := c.records[i]
+		if r == nil {
+			continue
+		}
+		if i+c.days < len(c.records) {
+			vector.PrefetchAt(c.records[i+c.days])
+		}
+		c.addLevels(to.Sure(), r, from, n)
+		size += r.size * r.in(c.scale)
+		for k, any := range c.addDoubts(s, r, from, n) {
+			has[k] = has[k] || any
+		}
+	}
+	unit := float64(int64(1) << c.shift)
+	for k, column := range [...]struct {
+		steps  []float64
+		sums   func() *vector.Sums
+		factor float64
+	}{
+		{s.observed, to.Observed, unit}, {s.lower, to.Lower, unit}, {s.upper, to.Upper, unit},
+		{s.unboundedDown, to.Lower, math.Inf(-1)}, {s.unboundedTop, to.Upper, math.Inf(1)},
+	} {
+		if has[k] {
+			column.sums().RaiseSteps(column.steps, size, column.factor, c.places)
+		}
+	}
+	idleSteps.Put(s)
+}
+
+// addLevels adds the sure levels of a record in n slots of its day.
+func (c *curve) addLevels(to *vector.Sums, r *record, from, n int) {
+	hourSlots, unit := c.hourSlots(), float64(int64(1)<<r.shift)
+	by, ok := to.Room(r.size*unit, r.places)
+	for h := from / hourSlots; h*hourSlots < from+n; h++ {
+		head, codes, at := &r.hours[h], r.codesOf(h), h*hourSlots-from
+		i, j := max(at, 0), min(at+hourSlots, n)
+		switch base := float64(head.least) * unit * by; {
+		case ok && head.width == 0:
+			vector.Raise(to.Units[i:j], base)
+		case ok && head.width < 8:
+			vector.AddCodes(to.Units[i:j], codes[(i-at)*int(head.width):], int(head.width), vector.Scale{Base: base, Unit: unit * by, Divisor: 1})
+		default:
+			for ; i < j; i++ {
+				to.Add(i, r.sum(head.least+code(codes, head.width, i-at)))
+			}
+		}
+	}
+}
+
+// addDoubts adds the steps of a record in n slots of its day, and tells which lists may have changed.
+func (c *curve) addDoubts(s *steps, r *record, from, n int) (has [5]bool) {
+	hourSlots, each := c.hourSlots(), r.in(c.scale)
+	first, end := from/hourSlots, (from+n-1)/hourSlots+1
+	if r.hours[first].pieces == r.hours[end].pieces {
+		return has
+	}
+	has = [...]bool{r.hours[first].held < r.hours[end].held, r.hasLower, r.hasUpper, r.unboundedDown, r.unboundedTop}
+	for h := first; h < end && has[0]; h++ {
+		list, at := stepsIn(&s.observed, n), h*hourSlots-from
+		for _, held := range r.heldOf(h) {
+			list[min(max(at+held.from(), 0), n)] += float64(held.value) * each
+			list[min(max(at+held.to(), 0), n)] -= float64(held.value) * each
+		}
+	}
+	bounds := &s.bounds
+	for k, list := range [...]*[]float64{1: &s.lower, &s.upper, &s.unboundedDown, &s.unboundedTop} {
+		if k == 0 || !has[k] {
+			continue
+		}
+		for i := range r.classes {
+			for doubt, b := range &r.classes[i] {
+				below, above := halves(b.unbounded)
+				bounds[i][doubt] = [...]float64{1: float64(b.lower) * each, float64(b.upper) * each, float64(below), float64(above)}[k]
+			}
+		}
+		list := stepsIn(list, n)
+		for h := first; h < end; h++ {
+			at := h*hourSlots - from
+			for _, p := range r.piecesOf(h) {
+				step := bounds[r.classOf[p.rank()]][weights[p.kind()].doubt&3]
+				list[min(max(at+p.from(), 0), n)] += step
+				list[min(max(at+p.to(), 0), n)] -= step
+			}
+		}
+	}
+	return has
+}

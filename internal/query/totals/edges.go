@@ -1,0 +1,167 @@
+package totals
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Question is a sum of levels, of at most MostBuckets. Its tasks share it.
+type Question struct {
+	model.Grid
+	Then      model.Then
+	Inventory *inventory.Snapshot
+	// Reports asks for the counts of each source.
+	Reports bool
+
+	mu    sync.Mutex
+	plans []*plan
+}
+
+// MostBuckets keeps the number of an edge within 16 bits.
+const MostBuckets = 1 << 14
+
+func (q *Question) additive() bool {
+	return model.LevelReduction{Across: model.AcrossSum, Then: q.Then}.Additive()
+}
+
+// plan says where the edges of a question's buckets lie among the slots of one pace.
+type plan struct {
+	pace
+	origin  int64 // the first midnight
+	edges   []edge
+	buckets []bucket
+	// stops has the hours that have edges, and days the first stop of each day and of the day after the last.
+	stops []stop
+	days  []int
+	// phases is the number of different offsets in a row, and bucketSlots the most slots that a bucket touches.
+	phases      int
+	bucketSlots int64
+}
+
+type edge struct {
+	slot        int32 // counted from the origin
+	offset      int32 // in its slot
+	inRow       int32 // its offset in its row
+	slotInRow   uint16
+	phase, hour uint16
+}
+
+// bucket names edges. The last is that of its last millisecond, and only a question for the last level has it.
+type bucket struct{ from, to, last uint16 }
+
+// stop is an hour that has the edges from first to end-1.
+type stop struct {
+	hour       int // in its day
+	first, end int
+	// next has, for each slot of the hour and for its end, how many of those edges lie in earlier slots. It is nil if
+	// the only edge is the hour's beginning.
+	next []uint16
+}
+
+// planFor returns the question's plan for a pace.
+func (q *Question) planFor(p pace) *plan {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, known := range q.plans {
+		if known.pace == p {
+			return known
+		}
+	}
+	made := &plan{pace: p, origin: model.Floor(q.From, model.Day), bucketSlots: min(q.Width, q.Length())/p.period + 2}
+	made.findEdges(q)
+	made.findStops(int((q.To-1-made.origin)/model.Day) + 1)
+	q.plans = append(q.plans, made)
+	return made
+}
+
+func (p *plan) findEdges(q *Question) {
+	p.buckets, p.edges = make([]bucket, q.Buckets), make([]edge, 0, q.Buckets+1)
+	// An offset in a row mostly comes again soon, or never.
+	const remembered = 64
+	var offsets []int32
+	last := int64(-1)
+	add := func(t int64) uint16 {
+		if t > last {
+			since := t - p.origin
+			e := edge{slot: int32(since / p.period), inRow: int32(since % p.width), hour: uint16(since / model.Hour)}
+			e.offset, e.slotInRow = e.inRow%int32(p.period), uint16(e.inRow/int32(p.period))
+			phase := slices.Index(offsets, e.inRow)
+			if phase < 0 && len(offsets) < remembered {
+				phase, offsets = len(offsets), append(offsets, e.inRow)
+			} else if phase < 0 {
+				phase = remembered
+			}
+			e.phase, p.phases = uint16(phase), max(p.phases, phase+1)
+			p.edges, last = append(p.edges, e), t
+		}
+		return uint16(len(p.edges) - 1)
+	}
+	for begun, ended := 0, 0; ended < q.Buckets; ended++ {
+		to := q.Bucket(ended).To
+		for ; begun < q.Buckets && q.Bucket(begun).From < to; begun++ {
+			p.buckets[begun].from = add(q.Bucket(begun).From)
+		}
+		b := &p.buckets[ended]
+		if q.Then == model.ThenLast && to == last { // buckets that are cut short end together
+			b.last = p.buckets[ended-1].last
+			for p.timeOf(&p.edges[b.last]) < to-1 {
+				b.last++
+			}
+		} else if q.Then == model.ThenLast {
+			b.last = add(to - 1)
+		}
+		b.to = add(to)
+	}
+}
+
+func (p *plan) timeOf(e *edge) int64 { return p.origin + int64(e.slot)*p.period + int64(e.offset) }
+
+func (p *plan) findStops(days int) {
+	hourSlots := p.hourSlots()
+	var before stop
+	for first, end := 0, 0; first < len(p.edges); first = end {
+		h := int(p.edges[first].hour)
+		for end < len(p.edges) && int(p.edges[end].hour) == h {
+			end++
+		}
+		for len(p.days) <= h/dayHours {
+			p.days = append(p.days, len(p.stops))
+		}
+		s, edges := stop{hour: h % dayHours, first: first, end: end}, p.edges[first:end]
+		alike := before.next != nil && slices.EqualFunc(edges, p.edges[before.first:before.end], func(a, b edge) bool {
+			return int(a.slot-b.slot) == int(a.hour-b.hour)*hourSlots
+		})
+		switch last := edges[len(edges)-1]; {
+		case int(last.slot) == h*hourSlots && last.offset == 0:
+		case alike:
+			s.next = before.next
+		default:
+			s.next = make([]uint16, hourSlots+1)
+			slot := 0
+			for i := range len(edges) + 1 {
+				until := hourSlots
+				if i < len(edges) {
+					until = int(edges[i].slot) - h*hourSlots
+				}
+				for ; slot <= until; slot++ {
+					s.next[slot] = uint16(i)
+				}
+			}
+		}
+		p.stops, before = append(p.stops, s), s
+	}
+	for len(p.days) <= days {
+		p.days = append(p.days, len(p.stops))
+	}
+}
+
+// firstEdge returns the first edge at or after a stop, or the number of edges.
+func (p *plan) firstEdge(stop int) int {
+	if stop == len(p.stops) {
+		return len(p.edges)
+	}
+	return p.stops[stop].first
+}

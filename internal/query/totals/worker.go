@@ -1,0 +1,309 @@
+package totals
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/internal/view"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Worker adds sheaves to a share, and gives their reports. It reuses its memory, and its zero value is ready.
+//
+// Open each sheaf of a share, take its reports and close it. Then call Flush.
+type Worker struct {
+	maker
+	counter
+	adder adder
+
+	// sheaf is the open one. Holed has those of its lanes whose holes are needed, in the same state as the records.
+	sheaf *Sheaf
+	state state
+	holed snapshot
+
+	// waiting has the sheaves that Flush will add, and records their days.
+	waiting []waiting
+	records []*record
+	lives   []sharedLife
+
+	holes []model.Hole
+	edges []int64
+	table tile.Table
+}
+
+// waiting is a sheaf whose records begin at some index.
+type waiting struct {
+	Sheaf
+	shard view.Shard
+	first int
+	extent
+}
+
+// extent bounds what some records can add up to in a slot.
+type extent struct {
+	scale
+	size  float64
+	lanes int64
+}
+
+// beside returns the extent of other lanes together with these.
+func (e extent) beside(o extent) extent {
+	s := e.finest(o.scale)
+	return extent{s, e.size*e.in(s) + o.size*o.in(s), e.lanes + o.lanes}
+}
+
+// fits tells whether the words of an adder, and the floats of a curve, can hold that for a plan.
+func (e extent) fits(p *plan) bool {
+	return e.size*float64(max(p.bucketSlots, p.period)) < 1<<61 && e.size < mostUnits/2 && e.lanes*p.bucketSlots < 1<<31
+}
+
+func extentOf(records []*record) (e extent) {
+	e.shift = 63
+	for _, r := range records {
+		if r != nil {
+			e.scale = e.finest(r.scale)
+		}
+	}
+	if e.shift == 63 {
+		e.shift = 0
+	}
+	for _, r := range records {
+		if r != nil {
+			e.size, e.lanes = max(e.size, max(r.size, 1)*r.in(e.scale)), max(e.lanes, int64(len(r.laneOf)))
+		}
+	}
+	return e
+}
+
+// sharedLife is the part of a question's range that so many sources are alive for.
+type sharedLife struct {
+	model.Span
+	sources int64
+}
+
+// Open adds a sheaf to a share, and tells whether it could. If not, nothing has changed, and the sources must be read.
+// MayList is asked whether to list the holes, given about how many the sheaf has.
+func (w *Worker) Open(ctx context.Context, shard view.Shard, s *Sheaf, q *Question, share *level.Share, mayList func(holes int64) bool) (ok bool, err error) {
+	const attempts = 3 // at a snapshot of the holes that no write has overtaken
+	w.sheaf, err = s, errOvertaken
+	var blind Lanes
+	for i := 0; i < attempts && errors.Is(err, errOvertaken); i++ {
+		blind, err = w.read(ctx, shard, q, mayList)
+	}
+	bounds := extentOf(w.state.records)
+	if err == nil && !bounds.fits(q.planFor(s.Roster.pace)) {
+		err = errUnserved
+	}
+	if err == nil && q.Reports {
+		err = w.settleDoubts(shard, s.Roster, w.ends, func(side int) int64 { return [...]int64{q.From, q.To}[side] },
+			func(d doubt) { w.counts[d.lane].Stored += int64(2*d.edge - 1) })
+	}
+	if err != nil {
+		w.Close()
+		if errors.Is(err, errUnserved) || errors.Is(err, errOvertaken) {
+			err = nil
+		}
+		return false, err
+	}
+	sparse, intricate := w.uncounted(q)
+	for lane := range sparse.All {
+		w.addSparse(&share.LevelRow, lane)
+	}
+	for lane := range intricate.All {
+		w.addIntricate(&share.LevelRow, lane, blind.Has(lane))
+	}
+	w.addLives(share)
+	w.waiting, w.records = append(w.waiting, waiting{*s, shard, len(w.records), bounds}), append(w.records, w.state.records...)
+	return true, nil
+}
+
+var errOvertaken = errors.New("a write has overtaken the running totals")
+
+// read takes the records of the open sheaf, counts its lanes, and opens those whose holes are needed. It returns the blind ones.
+func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayList func(holes int64) bool) (blind Lanes, _ error) {
+	w.holed.close()
+	roster, lanes := w.sheaf.Roster, w.sheaf.Lanes
+	err := roster.book.read(ctx, &w.state, &w.maker, shard, w.sheaf, q)
+	if err != nil {
+		return blind, err
+	}
+	needed := Either(w.uncounted(q))
+	if q.Reports {
+		w.count(roster.pace, lanes, w.state.records, q.Span)
+		needed = Either(needed, w.listed(mayList))
+	}
+	if isEmpty(needed) {
+		return blind, nil
+	}
+	whole := q.Whole(roster.period)
+	err = w.holed.open(shard, roster, needed, model.Span{From: whole.From - roster.reach, To: whole.To})
+	if err == nil {
+		blind, err = w.holed.blindIn(both(lanes, needed), q.Span, q.Inventory)
+	}
+	if err != nil {
+		return blind, err
+	}
+	if !w.Unchanged(&w.holed.Reader) || !w.checkBlind(blind, q) {
+		return blind, errOvertaken
+	}
+	return blind, nil
+}
+
+// uncounted returns the lanes of the open sheaf whose pieces do not count all their holes.
+func (w *Worker) uncounted(q *Question) (sparse, intricate Lanes) {
+	for _, r := range w.state.records {
+		if r != nil {
+			sparse = Either(sparse, r.sparse)
+		}
+	}
+	roster := w.sheaf.Roster
+	intricate = both(w.sheaf.Lanes, roster.intricate)
+	if !isEmpty(intricate) {
+		intricate = both(intricate, roster.aliveIn(q.Whole(roster.period)))
+	}
+	return sparse, intricate
+}
+
+// listed returns the lanes whose pieces count any hole, if those are to be listed.
+func (w *Worker) listed(mayList func(holes int64) bool) (lanes Lanes) {
+	var holes int64
+	for lane := range w.sheaf.Lanes.All {
+		own := w.counts[lane].Gaps + w.counts[lane].Tails
+		holes += own
+		lanes[uint8(lane)/64] |= uint64(min(own, 1)) << (uint8(lane) % 64)
+	}
+	if !mayList(holes) {
+		return Lanes{}
+	}
+	return lanes
+}
+
+// checkBlind tells whether the records agree with what is now known of earlier terms, and forgets those that do not.
+// No follower hears of that, since it rests on the facts and declarations of other sources.
+func (w *Worker) checkBlind(blind Lanes, q *Question) bool {
+	roster, agree := w.sheaf.Roster, true
+	candidates := roster.mayBeBlind(both(w.sheaf.Lanes, w.holed.lanes), q.Span)
+	for _, r := range w.state.records {
+		if r == nil || isEmpty(Either(candidates, r.blind)) {
+			continue
+		}
+		// A lane that no longer carries anything over is no candidate.
+		compared := Either(roster.mayBeBlind(both(candidates, r.lanes), r.day()), without(r.blind, roster.carried))
+		differ := Either(without(both(blind, compared), r.blind), without(both(r.blind, compared), blind))
+		for lane := range differ.All {
+			roster.book.mu.Lock()
+			roster.book.forget(lane, r.day())
+			roster.book.mu.Unlock()
+			agree = false
+		}
+	}
+	return agree
+}
+
+// Unchanged tells whether the open sheaf has all the facts of a later snapshot.
+func (w *Worker) Unchanged(r *view.Reader) bool { return w.sheaf.Roster.book.unchanged(&w.state, r) }
+
+func (w *Worker) addLives(share *level.Share) {
+	for i := range w.sheaf.Roster.lives {
+		l := &w.sheaf.Roster.lives[i]
+		n, span := int64(count(both(l.lanes, w.sheaf.Lanes))), l.Life.Intersect(share.Span)
+		if n > 0 {
+			share.Start = min(share.Start, l.Life.From)
+		}
+		if n == 0 || span.Empty() {
+			continue
+		}
+		// The last few are enough to look at, since only a life that fills the range is common.
+		const recent = 4
+		from := max(len(w.lives)-recent, 0)
+		at := slices.IndexFunc(w.lives[from:], func(o sharedLife) bool { return o.Span == span })
+		if at < 0 {
+			w.lives = append(w.lives, sharedLife{span, n})
+		} else {
+			w.lives[from+at].sources += n
+		}
+	}
+}
+
+// Total adds up the counts of the open sheaf, and returns the lanes that have broken a limit.
+func (w *Worker) Total() (total Count, broken Lanes) {
+	for lane := range w.sheaf.Lanes.All {
+		total.Stored += w.counts[lane].Stored
+		total.Add(w.counts[lane].Counts)
+	}
+	return total, w.state.broken
+}
+
+// Report returns the machine and the counts of a lane of the open sheaf.
+func (w *Worker) Report(lane int) (machine uint32, _ *Count) {
+	return w.sheaf.Roster.machines[lane], &w.counts[lane]
+}
+
+// Holes returns those of a lane that count in a span, until the next call. MayList must have asked for them.
+func (w *Worker) Holes(lane int, span model.Span) []model.Hole {
+	if !w.holed.lanes.Has(lane) { // it has none
+		return nil
+	}
+	s := view.Level(&w.sheaf.Roster.sources[lane])
+	w.holes = w.holed.facts(lane).Holes(w.holes[:0], s.Window(span))
+	return w.holes
+}
+
+// Close ends the use of the open sheaf.
+func (w *Worker) Close() {
+	w.holed.close()
+	clear(w.state.records)
+	w.sheaf, w.state.records = nil, w.state.records[:0]
+}
+
+// Flush adds to a share all the sheaves that have been opened for it.
+func (w *Worker) Flush(q *Question, share *level.Share) (err error) {
+	defer w.Forget()
+	for _, l := range w.lives {
+		share.AddLife(&model.LevelSource{Period: 1, Hold: 1, Life: l.Span}, l.sources)
+	}
+	for rest := w.waiting; len(rest) > 0 && err == nil; {
+		p, bounds, n := q.planFor(rest[0].Roster.pace), rest[0].extent, 1
+		for ; n < len(rest) && rest[n].Roster.pace == p.pace && bounds.beside(rest[n].extent).fits(p); n++ {
+			bounds = bounds.beside(rest[n].extent)
+		}
+		err, rest = w.addTogether(q, p, bounds.scale, rest[:n], share), rest[n:]
+	}
+	return err
+}
+
+// Forget drops the sheaves that have not been flushed.
+func (w *Worker) Forget() {
+	clear(w.waiting)
+	clear(w.records)
+	clear(w.adder.phases)
+	w.waiting, w.records, w.lives, w.adder.plan = w.waiting[:0], w.records[:0], w.lives[:0], nil
+}
+
+// addTogether adds sheaves that have one plan, and fit the words of an adder in some scale.
+func (w *Worker) addTogether(q *Question, p *plan, s scale, sheaves []waiting, share *level.Share) error {
+	a, days := &w.adder, int(q.Whole(model.Day).Length()/model.Day)
+	a.reset(p, s, q.additive())
+	records := w.records[sheaves[0].first:][:days*len(sheaves)]
+	for i := range sheaves {
+		a.doubts = a.doubts[:0]
+		for day, r := range records[i*days:][:days] {
+			if r != nil {
+				a.add(r, day)
+			}
+		}
+		err := w.settleDoubts(sheaves[i].shard, sheaves[i].Roster, a.doubts, func(edge int) int64 { return p.timeOf(&p.edges[edge]) },
+			func(d doubt) { a.own[d.edge].early++ })
+		if err != nil {
+			return err
+		}
+	}
+	a.addTo(&share.LevelRow)
+	if !q.additive() {
+		share.AddSlotted(&curve{p.pace, s, p.origin, days, slices.Clone(records)})
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package view
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Follower hears of the time in which the facts of some sources change. Whoever keeps what it has worked out from facts
+// asks a follower, after the barrier, what no longer holds.
+type Follower = store.Follower
+
+// Change is some time in which the facts of a source have changed.
+type Change = store.Change
+
+// Follow returns a follower of some sources, which are kept at some time. It must be stopped.
+func Follow(shard Shard, sources []catalog.Source, kept int64) (*Follower, error) {
+	r, err := shard.Read(nil, model.Span{From: kept, To: kept})
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	ids := make([]model.SourceID, len(sources))
+	for i := range sources {
+		ids[i] = sources[i].StoredAs()
+	}
+	return r.Follow(ids), nil
+}
+
+// Followed tells whether a follower, which may be nil, has heard of all changes to a shard, and whether the shard leaves the
+// holes of some time on disk. It fails wherever a read from that time on would be refused.
+func Followed(shard Shard, f *Follower, from int64) (followed, sealed bool, _ error) {
+	r, err := shard.Read(nil, model.Span{From: from, To: from})
+	if err != nil {
+		return false, false, err
+	}
+	defer r.Close()
+	return f != nil && r.FollowedBy(f), from < r.SealedTo(), nil
+}
+
+// FollowedBy tells whether a follower has heard of all changes up to the reader's snapshot.
+func (r *Reader) FollowedBy(f *Follower) bool { return r.store.FollowedBy(f) }
