@@ -205,7 +205,7 @@ func (r *LevelRow) weigh(st *Stretch, period int64, in Span) exact.Sum {
 }
 
 // Finish turns the cells of a whole group into its result. Start is the earliest of its sources: time
-// before that has no level. If the question is not additive, reduce gives the figures for a cell's span.
+// before that has no level. If the row has no areas, reduce gives the figures for a cell's span.
 func (r *LevelRow) Finish(start int64, reduce func(cell int, _ Span) Figures) {
 
 	for i := range r.Cells {
@@ -213,7 +213,7 @@ func (r *LevelRow) Finish(start int64, reduce func(cell int, _ Span) Figures) {
 		switch {
 		case span.Empty():
 			c.Figures = NoFigures
-		case !r.Additive():
+		case len(r.Areas) == 0:
 			c.Figures = reduce(i, span)
 		default:
 			c.Figures = r.Areas[i].over(r.Then.Divisor(span.Length()), r.Bare)

@@ -199,7 +199,7 @@ func (n *Node) assemble() (err error) {
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
 		Asked: n.ingest.NoteQuestion, Worked: n.ledger.Worked, Now: n.keeper.Now, Connections: cfg.maxConnections(),
 		Programs: programs,
-		Totals: totals.Config{Memory: cfg.totalsMemory(), Audit: cfg.AuditTotals},
+		Totals:   totals.Config{Memory: cfg.totalsMemory(), Audit: cfg.AuditTotals},
 	})
 	n.reads.Waiting = n.queries.DiskWait
 	n.queries.OnStarved(n.ingest.NoteStarved)

@@ -34,6 +34,9 @@ func (s Slots) Upper() *vector.Sums { return s.curve.column(upper) }
 // finished or sent, so their level is never held whole.
 func (s *Share) AddSlotted(sources Slotted) { s.tracks = append(s.tracks, slottedTrack{sources}) }
 
+// KeepFigures says that the cells of a share, which has a whole group, have been given their figures.
+func (s *Share) KeepFigures() { s.reduced, s.Areas = true, s.Areas[:0] }
+
 type slottedTrack struct{ Slotted }
 
 func (slottedTrack) end(t int64) int64  { return model.Floor(t, model.Day) + model.Day }

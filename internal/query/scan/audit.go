@@ -46,7 +46,8 @@ func (s *scan) audit(ctx context.Context, own *sheaf) error {
 		if err != nil || !ok {
 			return err
 		}
-		err = cmp.Or(kept.totals.Flush(s.summed, &kept.share), kept.share.Finish(new(level.Merger)), read.share.Finish(new(level.Merger)))
+		kept.share.Bare, read.share.Bare = !s.CellsOnly, !s.CellsOnly
+		err = cmp.Or(kept.totals.Flush(s.summed, &kept.share, !s.CellsOnly), kept.share.Finish(new(level.Merger)), read.share.Finish(new(level.Merger)))
 		if err == nil {
 			difference = cmp.Or(difference, sharesDiffer(&kept.share, &read.share))
 			invariant.Check(difference == "", fmt.Sprintf("running totals give what the readings do, but for %+v then=%v %s", s.Grid, s.Then, difference))

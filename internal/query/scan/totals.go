@@ -131,13 +131,15 @@ func (s *scan) runTotals(ctx context.Context, t *task, w *worker) error {
 	for rest := t.sheaves; len(rest) > 0; {
 		g, share := rest[0].group, &w.share
 		share.Reset(s.Grid, s.LevelReduction(), &s.levelStretch(g, 0).walked)
+		finish := g.tasks == 1 && s.finishes(g, &s.Grid) && !s.CellsOnly
 		for ; len(rest) > 0 && rest[0].group == g; rest = rest[1:] {
-			err := s.addSheaf(ctx, w, &rest[0], &sum)
+			served, err := s.addSheaf(ctx, w, &rest[0], &sum)
 			if err != nil {
 				return err
 			}
+			finish = finish && served
 		}
-		err := w.totals.Flush(s.summed, share)
+		err := w.totals.Flush(s.summed, share, finish)
 		if err == nil {
 			err = s.deliverShare(w, g, 0, share)
 		}
@@ -151,23 +153,23 @@ func (s *scan) runTotals(ctx context.Context, t *task, w *worker) error {
 	return nil
 }
 
-// addSheaf adds a sheaf to the worker's share and its counts to a sum, and writes its reports.
-func (s *scan) addSheaf(ctx context.Context, w *worker, own *sheaf, sum *subanswer.Totals) error {
+// addSheaf adds a sheaf to the worker's share and its counts to a sum, and writes its reports. It tells whether the
+// totals have served, or the sources had to be read after all.
+func (s *scan) addSheaf(ctx context.Context, w *worker, own *sheaf, sum *subanswer.Totals) (served bool, err error) {
 	if s.audits {
-		err := s.audit(ctx, own)
-		if err != nil {
-			return err
-		}
+		err = s.audit(ctx, own)
 	}
 	sources, list := int64(own.Size()), false
-	ok, err := w.totals.Open(ctx, own.shard, &own.Sheaf, s.summed, &w.share, func(holes int64) bool {
-		list = s.mayList(s.holes.Load()+holes, s.sources.Load()+sources)
-		return list
-	})
+	if err == nil {
+		served, err = w.totals.Open(ctx, own.shard, &own.Sheaf, s.summed, &w.share, func(holes int64) bool {
+			list = s.mayList(s.holes.Load()+holes, s.sources.Load()+sources)
+			return list
+		})
+	}
 	if err != nil {
-		return err
-	} else if !ok {
-		return s.readSheaf(ctx, w, own, func() {
+		return false, err
+	} else if !served {
+		return false, s.readSheaf(ctx, w, own, func() {
 			if !s.CellsOnly {
 				s.writeReports(w)
 			}
@@ -177,7 +179,7 @@ func (s *scan) addSheaf(ctx context.Context, w *worker, own *sheaf, sum *subansw
 	if !s.CellsOnly {
 		s.writeSheafReports(w, own, list, sum)
 	}
-	return nil
+	return true, nil
 }
 
 // readSheaf adds a sheaf to the worker's share from its sources, and counts those unless the question wants only cells.

@@ -3,11 +3,12 @@ package totals
 import (
 	"context"
 	"errors"
-	"maps"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
@@ -19,13 +20,18 @@ type book struct {
 	// planned is the newest roster that a question has asked for.
 	planned atomic.Pointer[Roster]
 	used    atomic.Int64 // the keeper's clock
+	// filled is some days in which all the fit lanes had a record, when they were last read. It is only a hint.
+	filled atomic.Pointer[model.Span]
 
 	mu       sync.Mutex
 	roster   *Roster // of the records
 	follower *view.Follower
 	// version rises whenever changes are taken from the follower.
 	version uint64
-	days    map[int64][]entry // by midnight
+	days    [mostDays][]entry // by the remainder of the day's number
+	entries int
+	// first and last are no later and no earlier than the midnights of the entries.
+	first, last int64
 	// limits has those of each lane that still hold, and broken the lanes that have broken one.
 	limits []model.Limits
 	broken Lanes
@@ -39,6 +45,7 @@ type book struct {
 // entry is the record of some lanes, or else how often it has been asked for.
 type entry struct {
 	lanes Lanes
+	day   int64 // its midnight
 	*record
 	asked int
 	used  int64
@@ -54,13 +61,20 @@ func (e *entry) bytes() int64 {
 	return entryBytes + e.record.bytes()
 }
 
+func (b *book) entriesOf(midnight int64) *[]entry {
+	return &b.days[uint64(midnight)/model.Day%mostDays]
+}
+
 // lookUp returns the entry of some lanes in a day, or nil. That counts as a use.
 func (b *book) lookUp(midnight int64, lanes Lanes, now int64) *entry {
-	entries := b.days[midnight]
+	entries := *b.entriesOf(midnight)
 	for i := range entries {
-		if entries[i].lanes == lanes {
-			entries[i].used = now
-			return &entries[i]
+		e := &entries[i]
+		if e.day == midnight && e.lanes == lanes {
+			if e.used != now {
+				e.used = now
+			}
+			return e
 		}
 	}
 	return nil
@@ -68,16 +82,33 @@ func (b *book) lookUp(midnight int64, lanes Lanes, now int64) *entry {
 
 // find is lookUp, but adds the entry if need be.
 func (b *book) find(midnight int64, lanes Lanes, now int64) *entry {
-	e, entries := b.lookUp(midnight, lanes, now), b.days[midnight]
+	e, entries := b.lookUp(midnight, lanes, now), b.entriesOf(midnight)
 	if e != nil {
 		return e
 	}
-	if b.days == nil {
-		b.days = map[int64][]entry{}
+	if b.entries == 0 {
+		b.first, b.last = midnight, midnight
 	}
-	b.days[midnight] = append(entries, entry{lanes: lanes, used: now})
+	*entries = append(*entries, entry{lanes: lanes, day: midnight, used: now})
+	b.entries, b.first, b.last = b.entries+1, min(b.first, midnight), max(b.last, midnight)
 	b.keeper.bytes.Add(entryBytes)
-	return &b.days[midnight][len(entries)]
+	return &(*entries)[len(*entries)-1]
+}
+
+// each yields the entries of the days that a span touches.
+func (b *book) each(span model.Span) iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		span = span.Intersect(model.Span{From: b.first, To: b.last + model.Day})
+		from := model.Floor(span.From, model.Day)
+		for midnight := from; midnight < min(span.To, from+mostDays*model.Day) && !span.Empty(); midnight += model.Day {
+			entries := *b.entriesOf(midnight)
+			for i := range entries {
+				if entries[i].day >= from && entries[i].day < span.To && !yield(&entries[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (b *book) set(e *entry, r *record) {
@@ -87,34 +118,35 @@ func (b *book) set(e *entry, r *record) {
 }
 
 // remove deletes the entries for which gone is true.
-func (b *book) remove(gone func(midnight int64, e *entry) bool) {
-	for midnight, entries := range b.days {
-		b.days[midnight] = slices.DeleteFunc(entries, func(e entry) bool {
-			goes := gone(midnight, &e)
-			if goes {
-				b.keeper.bytes.Add(-e.bytes())
+func (b *book) remove(gone func(e *entry) bool) {
+	b.first, b.last = model.MaxTime, 0
+	for i := range b.days {
+		b.days[i] = slices.DeleteFunc(b.days[i], func(e entry) bool {
+			if !gone(&e) {
+				b.first, b.last = min(b.first, e.day), max(b.last, e.day)
+				return false
 			}
-			return goes
+			b.entries--
+			b.keeper.bytes.Add(-e.bytes())
+			b.filled.Store(nil)
+			return true
 		})
 	}
-	maps.DeleteFunc(b.days, func(_ int64, entries []entry) bool { return len(entries) == 0 })
 }
 
 // forget drops the records that have a lane in some time. They are derived again when a question needs them.
 func (b *book) forget(lane int, span model.Span) {
-	for midnight, entries := range b.days {
-		for i := range entries {
-			e := &entries[i]
-			if e.lanes.Has(lane) && midnight < span.To && midnight+model.Day > span.From {
-				b.set(e, nil)
-			}
+	for e := range b.each(span) {
+		if e.lanes.Has(lane) {
+			b.set(e, nil)
+			b.filled.Store(nil)
 		}
 	}
 }
 
 // reset forgets all that rests on facts.
 func (b *book) reset() {
-	b.remove(func(_ int64, e *entry) bool { return e.record != nil })
+	b.remove(func(e *entry) bool { return e.record != nil })
 	if b.follower != nil {
 		b.follower.Stop()
 	}
@@ -178,6 +210,9 @@ func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Ques
 		return false, errUnserved
 	}
 	st.broken, st.version = b.broken, b.version
+	if lacking == 0 && s.Lanes == b.roster.fit {
+		b.noteFilled(days)
+	}
 	if lacking == 0 || !isEmpty(without(s.Lanes, m.lanes)) {
 		return lacking == 0, nil
 	}
@@ -185,6 +220,16 @@ func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Ques
 		return false, errUnserved
 	}
 	return lacking <= derivedTogether, b.derive(st, m, s.Lanes, days, q.Inventory)
+}
+
+func (b *book) noteFilled(days model.Span) {
+	known := b.filled.Load()
+	if known != nil && known.From <= days.To && days.From <= known.To {
+		days = model.Span{From: min(days.From, known.From), To: max(days.To, known.To)}
+	}
+	if known == nil || days.Length() > known.Length() {
+		b.filled.Store(new(days))
+	}
 }
 
 // look gives a state the records that the book has, and returns how many it lacks.
@@ -197,6 +242,8 @@ func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking
 			r = b.find(midnight, alive, now).record
 			if r == nil {
 				lacking++
+			} else {
+				vector.PrefetchAt(&r.lists)
 			}
 		}
 		st.records = append(st.records, r)
@@ -244,8 +291,8 @@ func (b *book) exclude(unfit Lanes) {
 
 // kept returns the days from the first record to the last, with those of a span.
 func (b *book) kept(span model.Span) model.Span {
-	for midnight := range b.days {
-		span = model.Span{From: min(span.From, midnight), To: max(span.To, midnight+model.Day)}
+	if b.entries > 0 {
+		span = model.Span{From: min(span.From, b.first), To: max(span.To, b.last+model.Day)}
 	}
 	return model.Span{From: max(span.From-b.roster.reach, b.roster.horizon), To: span.To}
 }
@@ -311,21 +358,16 @@ func (b *book) patch(m *maker) error {
 		c.Span = m.touched(*c)
 		hull = model.Span{From: min(hull.From, c.From), To: max(hull.To, c.To)}
 	}
-	hull = hull.Intersect(m.Span())
-	for midnight := model.Floor(hull.From, model.Day); midnight < hull.To; midnight += model.Day {
-		entries := b.days[midnight]
-		for i := range entries {
-			e := &entries[i]
-			if e.record == nil {
-				continue
-			}
-			r, err := m.patch(e.record, m.changes)
-			if err != nil {
-				return err
-			} else if r != e.record {
-				b.set(e, r)
-				b.keeper.patched.Add(1)
-			}
+	for e := range b.each(hull) {
+		if e.record == nil {
+			continue
+		}
+		r, err := m.patch(e.record, m.changes)
+		if err != nil {
+			return err
+		} else if r != e.record {
+			b.set(e, r)
+			b.keeper.patched.Add(1)
 		}
 	}
 	return nil

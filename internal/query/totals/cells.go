@@ -3,32 +3,39 @@ package totals
 import (
 	"math"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // adder adds up records at the edges of a plan. It reuses its memory.
-//
-// What the records have before the slot of edge e is the sum of all jumps up to e, plus the slot's number times the sum of
-// all slopes up to e. That sum of slopes is what they have in the slot itself. So a piece of any length takes two steps.
 type adder struct {
 	*plan
 	scale
 	values bool // are wanted, and not only counts
 
-	jumps, slopes []sums
-	// own has what lies in an edge's slot besides the slopes, and early the readings in its row before it.
-	own   []edgeSums
-	flips []Lanes // the ranks whose reading comes or goes at each edge of a stop
+	// at has the sums of each edge. In an hour with several edges, those are left to settle: what lies before the slot of an
+	// edge is the sum of the hour's befores up to the edge, plus the slot's number times the sum of its withins up to the edge. So a
+	// piece takes two steps, however many edges it covers.
+	at []edgeSums
+	// passed is the totals of the days of a sheaf that have been added.
+	passed sums
+	flips  []Lanes // the ranks whose reading comes or goes at each edge of a stop
 
-	phases  []phaseSets
-	classes []class
+	phases   []phaseSets
+	classes  []class
+	covering []piece
 	// doubts has the readings that may lie on either side of an edge.
 	doubts []doubt
 }
 
-type edgeSums struct{ level, early int64 }
+// edgeSums has what lies before the slot of an edge, what lies within it, and the readings in its row before it.
+type edgeSums struct {
+	before, within sums
+	early          int64
+}
 
 // phaseSets has the ranks whose readings surely lie before some offset in their rows, and those whose readings may.
 type phaseSets struct {
@@ -38,11 +45,9 @@ type phaseSets struct {
 }
 
 func (s *phaseSets) set(c *cast, offset int32) {
-	if s.of != c || s.offset != offset {
-		vector.Below(s.surely[:], c.latest, offset)
-		vector.Below(s.doubted[:], c.earliest, offset)
-		s.of, s.offset, s.doubted = c, offset, without(s.doubted, s.surely)
-	}
+	vector.Below(s.surely[:], c.latest, offset)
+	vector.Below(s.doubted[:], c.earliest, offset)
+	s.of, s.offset, s.doubted = c, offset, without(s.doubted, s.surely)
 }
 
 // doubt is a lane's reading in the row of an edge.
@@ -50,90 +55,200 @@ type doubt struct{ lane, edge int }
 
 func (a *adder) reset(p *plan, s scale, values bool) {
 	a.plan, a.scale, a.values = p, s, values
-	n := len(p.edges) + 1
-	a.jumps, a.slopes, a.own, a.phases = zeroed(a.jumps, n), zeroed(a.slopes, n), zeroed(a.own, n), zeroed(a.phases, p.phases)
+	a.at, a.phases = zeroed(a.at, len(p.edges)), zeroed(a.phases, p.phases)
 }
 
-// add adds the record of a day of the plan.
-func (a *adder) add(r *record, day int) {
-	each, classes := int64(r.in(a.scale)), r.classes
-	if each != 1 {
-		a.classes = append(a.classes[:0], classes...)
+// addSheaf adds the records of a sheaf, one for each day of the plan. The next are those that will follow.
+func (a *adder) addSheaf(records, next []*record) {
+	a.passed, a.doubts = sums{}, a.doubts[:0]
+	ahead := func(day int) (*record, []stop) {
+		if day < len(records) {
+			return records[day], a.stopsOf(day)
+		} else if day-len(records) < len(next) {
+			return next[day-len(records)], a.stopsOf(day - len(records))
+		}
+		return nil, nil
+	}
+	for day, r := range records {
+		prefetchHours(ahead(day + 2))
+		a.prefetchLists(ahead(day + 1))
+		a.add(r, a.stopsOf(day))
+	}
+	a.add(nil, a.stops[a.days[len(records)]:])
+}
+
+// manyStops is how many make it quicker to ask memory for all of a record.
+const manyStops = 12
+
+// prefetchHours asks memory for the hours of a record, which may be nil, that some stops need.
+func prefetchHours(r *record, stops []stop) {
+	if r == nil {
+		return
+	}
+	if len(stops) >= manyStops {
+		vector.PrefetchAt(r)
+		return
+	}
+	vector.PrefetchAt(&r.lists)
+	vector.PrefetchAt(&r.hours[dayHours].before)
+	for i := range stops {
+		vector.Prefetch(r.hours[stops[i].hour:][:2])
+	}
+}
+
+// prefetchLists does the same for the pieces and codes of those hours.
+func (a *adder) prefetchLists(r *record, stops []stop) {
+	for i := 0; i < len(stops) && r != nil; i++ {
+		s := &stops[i]
+		if !s.inner {
+			continue
+		}
+		vector.Prefetch(r.piecesOf(s.hour))
+		if a.values {
+			vector.Prefetch(r.codesOf(s.hour)[:int(a.edges[s.end-1].slot+1)*int(r.hours[s.hour].width)])
+		}
+	}
+}
+
+// add adds a record, which may be nil, at the stops of its day.
+func (a *adder) add(r *record, stops []stop) {
+	if r == nil {
+		for i := range stops {
+			a.at[stops[i].first].before.addTimes(&a.passed, 1)
+		}
+		return
+	}
+	each, classes := int64(1), r.classes
+	if r.scale != a.scale {
+		each, a.classes = int64(r.in(a.scale)), append(a.classes[:0], classes...)
 		classes = a.classes
 		for i := range classes {
 			for k := range classes[i] {
-				classes[i][k].lower *= each
-				classes[i][k].upper *= each
+				classes[i][k][lowerBound] *= each
+				classes[i][k][upperBound] *= each
 			}
 		}
 	}
-	hourSlots, passed := a.hourSlots(), 0
-	origin, stops := int64(day*dayHours*hourSlots), a.stops[a.days[day]:a.days[day+1]]
 	for i := range stops {
 		s := &stops[i]
-		if s.hour > passed {
-			a.jumps[s.first].addBetween(&r.hours[passed].before, &r.hours[s.hour].before, each)
+		a.at[s.first].before.addAfter(&a.passed, &r.hours[s.hour].before, each)
+		switch {
+		case !s.inner:
+			continue
+		case s.next == nil:
+			a.addAtOne(r, s, classes)
+		default:
+			a.addAtMany(r, s, classes)
 		}
-		passed = s.hour
-		if s.next != nil {
-			a.addHour(r, s, classes, origin+int64(s.hour*hourSlots), each)
-			passed++
+		if a.values {
+			a.addLevels(r, s, each)
 		}
 	}
-	first, end, lanes := a.firstEdge(a.days[day]), a.firstEdge(a.days[day+1]), int64(len(r.laneOf))*second
-	a.jumps[end].addBetween(&r.hours[passed].before, &r.hours[dayHours].before, each)
-	a.slopes[first].dark += lanes
-	a.jumps[first].dark -= lanes * origin
-	a.slopes[end].dark -= lanes
-	a.jumps[end].dark += lanes * (origin + int64(dayHours*hourSlots))
+	a.passed.addAfter(&sums{}, &r.hours[dayHours].before, each)
 }
 
-// addHour adds all that a record has in the hour of a stop, whose first slot is the origin.
-func (a *adder) addHour(r *record, s *stop, classes []class, origin, each int64) {
-	edges := a.edges[s.first:s.end]
-	jumps, slopes := a.jumps[s.first:s.end+1], a.slopes[s.first:s.end+1]
-	if len(a.flips) <= len(edges) {
-		a.flips = make([]Lanes, 2*len(edges)+1)
+// addAtOne adds the pieces of an hour that has one edge.
+func (a *adder) addAtOne(r *record, s *stop, classes []class) {
+	at, slot, pieces := &a.at[s.first], int(a.edges[s.first].slot), r.piecesOf(s.hour)
+	a.covering = buffers.Sized(a.covering, len(pieces)+1)
+	var covering []piece
+	at.before.tallies, covering = tallyBefore(at.before.tallies, a.covering, pieces, slot)
+	if r.hasUpper {
+		at.before.upper += boundBefore(pieces, slot, r.classOf, classes, upperBound)
 	}
+	if r.hasLower {
+		at.before.lower += boundBefore(pieces, slot, r.classOf, classes, lowerBound)
+	}
+	if r.unboundedDown || r.unboundedTop {
+		at.before.unbounded += boundBefore(pieces, slot, r.classOf, classes, noBound)
+	}
+	lanes := int64(len(r.laneOf)) * second
+	at.before.dark, at.within.dark = at.before.dark+lanes*int64(slot), at.within.dark+lanes
+	var unread Lanes
+	for _, p := range covering {
+		w := &weights[p.kind()]
+		at.within.add(w, &classes[r.classOf[p.rank()]][w.doubt&3], 1)
+		if p.kind().lacksReading() {
+			include(&unread, int(p.rank()))
+		}
+	}
+	a.addEarly(r, s.first, unread)
+}
+
+// tallyBefore adds to some tallies the slots that pieces have before one. It also returns the pieces that cover that slot, in some room.
+func tallyBefore(t tallies, room, pieces []piece, slot int) (_ tallies, covering []piece) {
+	covered := 0
+	for _, p := range pieces {
+		w, since, length := &weights[p.kind()], slot-p.from(), p.to()-p.from()
+		n := int64(max(min(since, length), 0))
+		t.missing, t.lacking, t.dark = t.missing+w.missing*n, t.lacking+w.lacking*n, t.dark+w.dark*n
+		room[covered] = p
+		if uint(since) < uint(length) {
+			covered++
+		}
+	}
+	return t, room[:covered]
+}
+
+// boundBefore adds up one word of the bounds that pieces have before a slot.
+func boundBefore(pieces []piece, slot int, classOf []uint8, classes []class, word int) (sum int64) {
+	for _, p := range pieces {
+		b := &classes[classOf[p.rank()]][weights[p.kind()].doubt&3]
+		sum += b[word] * int64(max(min(slot, p.to())-p.from(), 0))
+	}
+	return sum
+}
+
+// addAtMany adds the pieces of an hour that has several edges.
+func (a *adder) addAtMany(r *record, s *stop, classes []class) {
+	at := a.at[s.first:s.end]
+	if len(a.flips) <= len(at) {
+		a.flips = make([]Lanes, 2*len(at)+1)
+	}
+	at[0].within.dark += int64(len(r.laneOf)) * second
 	for _, p := range r.piecesOf(s.hour) {
 		w, from, to := &weights[p.kind()], p.from(), p.to()
-		b, first, end := &classes[r.classOf[p.rank()]][w.doubt&3], s.next[from], s.next[to]
-		if first == end {
-			jumps[first].add(w, b, int64(to-from))
+		b, first, end := &classes[r.classOf[p.rank()]][w.doubt&3], int(s.next[from]), int(s.next[to])
+		switch {
+		case first == len(at):
 			continue
+		case first == end:
+			at[first].before.add(w, b, int64(to-from))
+			continue
+		case end < len(at):
+			at[end].within.add(w, b, -1)
+			at[end].before.add(w, b, int64(to))
 		}
-		slopes[first].add(w, b, 1)
-		jumps[first].add(w, b, -origin-int64(from))
-		slopes[end].add(w, b, -1)
-		jumps[end].add(w, b, origin+int64(to))
+		at[first].within.add(w, b, 1)
+		at[first].before.add(w, b, -int64(from))
 		if p.kind().lacksReading() {
 			a.flips[first].Flip(int(p.rank()))
 			a.flips[end].Flip(int(p.rank()))
 		}
 	}
-	a.addEarly(r, s)
-	if a.values {
-		a.addLevels(r, s, origin, each)
+	var unread Lanes
+	for i := range at {
+		flips := &a.flips[i]
+		unread, *flips = Lanes{unread[0] ^ flips[0], unread[1] ^ flips[1], unread[2] ^ flips[2], unread[3] ^ flips[3]}, Lanes{}
+		a.addEarly(r, s.first+i, unread)
 	}
+	a.flips[len(at)] = Lanes{}
 }
 
-// addEarly counts the readings that lie before each edge of a stop in its row, and clears the flips.
-func (a *adder) addEarly(r *record, s *stop) {
-	var unread Lanes
-	for i := s.first; i < s.end; i++ {
-		flips, e := &a.flips[i-s.first], &a.edges[i]
-		unread, *flips = Lanes{unread[0] ^ flips[0], unread[1] ^ flips[1], unread[2] ^ flips[2], unread[3] ^ flips[3]}, Lanes{}
-		if e.inRow == 0 {
-			continue
-		}
-		sets := &a.phases[e.phase]
-		sets.set(r.cast, e.inRow)
-		a.own[i].early += int64(count(without(sets.surely, unread)))
-		if !isEmpty(sets.doubted) {
-			a.noteDoubts(r, without(sets.doubted, unread), i)
-		}
+// addEarly counts the readings that lie before an edge in its row, given the ranks that have none there.
+func (a *adder) addEarly(r *record, edge int, unread Lanes) {
+	e := &a.edges[edge]
+	if e.inRow == 0 {
+		return
 	}
-	a.flips[s.end-s.first] = Lanes{}
+	sets := &a.phases[e.phase]
+	if sets.of != r.cast || sets.offset != e.inRow {
+		sets.set(r.cast, e.inRow)
+	}
+	a.at[edge].early += int64(count(without(sets.surely, unread)))
+	if !isEmpty(sets.doubted) {
+		a.noteDoubts(r, without(sets.doubted, unread), edge)
+	}
 }
 
 func (a *adder) noteDoubts(r *record, ranks Lanes, edge int) {
@@ -142,96 +257,149 @@ func (a *adder) noteDoubts(r *record, ranks Lanes, edge int) {
 	}
 }
 
-// addLevels adds the sure and the held levels of a stop's hour.
-func (a *adder) addLevels(r *record, s *stop, origin, each int64) {
-	head, codes := &r.hours[s.hour], r.codesOf(s.hour)
-	summed, left := 0, r.hours[s.hour+1].before.level-head.before.level
-	for i := s.first; i < s.end; i++ {
-		slot := int(int64(a.edges[i].slot) - origin)
-		area := head.least*int64(slot-summed) + sumCodes(codes, head.width, summed, slot)
-		a.jumps[i].level += area * each
-		a.own[i].level += (head.least + code(codes, head.width, slot)) * each
-		summed, left = slot, left-area
+// addLevels adds the sure and the held levels of a stop's hour. The sure ones need no settling.
+func (a *adder) addLevels(r *record, s *stop, each int64) {
+	head, codes, at, edges := &r.hours[s.hour], r.codesOf(s.hour), a.at[s.first:s.end], a.edges[s.first:s.end]
+	summed := 0
+	for i := range at {
+		slot := int(edges[i].slot)
+		at[i].before.level += (head.least*int64(slot-summed) + sumCodes(codes, head.width, summed, slot)) * each
+		at[i].within.level += (head.least + code(codes, head.width, slot)) * each
+		summed = slot
 	}
-	a.jumps[s.end].level += left * each
-	jumps, slopes := a.jumps[s.first:s.end+1], a.slopes[s.first:s.end+1]
 	for _, held := range r.heldOf(s.hour) {
-		first, end, value := s.next[held.from()], s.next[held.to()], held.value*each
-		slopes[first].observed += value
-		jumps[first].observed -= value * (origin + int64(held.from()))
-		slopes[end].observed -= value
-		jumps[end].observed += value * (origin + int64(held.to()))
+		value, from, to := held.value*each, held.from(), held.to()
+		if s.next == nil {
+			at[0].before.observed += value * int64(max(min(summed, to)-from, 0))
+			if uint(summed-from) < uint(to-from) {
+				at[0].within.observed += value
+			}
+			continue
+		}
+		for _, step := range [...]struct {
+			slot int
+			by   int64
+		}{{from, value}, {to, -value}} {
+			if i := int(s.next[step.slot]); i < len(at) {
+				at[i].within.observed += step.by
+				at[i].before.observed -= step.by * int64(step.slot)
+			}
+		}
 	}
 }
 
-// settle turns the jumps into what lies before each edge's slot, and the slopes into what lies in it.
+// settle adds up the steps of the hours that have several edges.
 func (a *adder) settle() {
-	var before, within sums
-	var slot int64
-	for i := range a.edges {
-		next := int64(a.edges[i].slot)
-		before.addTimes(&within, next-slot)
-		before.addTimes(&a.slopes[i], next)
-		before.addTimes(&a.jumps[i], 1)
-		within.addTimes(&a.slopes[i], 1)
-		a.jumps[i], a.slopes[i], slot = before, within, next
-		a.slopes[i].level = a.own[i].level
+	for k := range a.stops {
+		s := &a.stops[k]
+		var before, within sums
+		for i := s.first; i < s.end && s.next != nil; i++ {
+			at := &a.at[i]
+			level := at.within.level
+			before.addTimes(&at.before, 1)
+			within.addTimes(&at.within, 1)
+			within.level = 0
+			at.before, at.within = before, within
+			at.before.addTimes(&within, int64(a.edges[i].slot))
+			at.within.level = level
+		}
 	}
 }
 
-// addTo adds all that has been added up to a row of cells.
-func (a *adder) addTo(row *model.LevelRow) {
+// addTo adds all that has been added up to a share. With finish, it is all that the share gets, and no rounding is asked for.
+func (a *adder) addTo(share *level.Share, finish bool) {
 	a.settle()
-	rowSlots := a.width / a.period
+	rowSlots, power, unit := a.width/a.period, exact.Power(a.places), float64(int64(1)<<a.shift)
+	finish = finish && a.values && share.Then == model.ThenAvg
 	for i, b := range a.buckets {
-		from, to, first, last := &a.edges[b.from], &a.edges[b.to], &a.slopes[b.from], &a.slopes[b.to]
-		var inner sums // the slots from that of the first edge to before that of the second
-		inner.addBetween(&a.jumps[b.from], &a.jumps[b.to], 1)
+		from, to, earlier, later := &a.edges[b.from], &a.edges[b.to], &a.at[b.from], &a.at[b.to]
+		first, last := &earlier.within, &later.within
 		head, tail := int64(from.offset), int64(to.offset)
 		cut := min(tail, 1)
 
+		// These are the slots from that of the first edge to before that of the second.
+		inner := tallies{later.before.missing - earlier.before.missing, later.before.lacking - earlier.before.lacking, later.before.dark - earlier.before.dark}
 		inGaps, inTails := halves(inner.missing + cut*last.missing)
 		dark, all := halves(inner.dark + cut*last.dark)
-		holed, present := presence(&inner)
-		firstHoled, firstPresent := presence(first)
-		lastHoled, lastPresent := presence(last)
+		holed, present := inner.presence()
+		firstHoled, firstPresent := first.presence()
+		lastHoled, lastPresent := last.presence()
 		if rowSlots > 1 {
 			present = (present + int64(from.slotInRow)*firstPresent - int64(to.slotInRow)*lastPresent) / rowSlots
 		}
-		c := &row.Cells[i]
-		c.Stored += present + a.own[b.to].early - a.own[b.from].early
+		c := &share.Cells[i]
+		c.Stored += present + later.early - earlier.early
 		c.Missing, c.InTail, c.Seen = c.Missing+inGaps+inTails, c.InTail+inTails, c.Seen || all > dark
 		c.Holed += holed*a.period + lastHoled*tail - firstHoled*head
-		switch {
-		case !a.values:
-		case row.Then == model.ThenLast:
-			in := &a.slopes[b.last]
-			a.addArea(&row.Areas[i], in.unbounded, a.sum(in.level), a.sum(in.observed), a.sum(in.lower), a.sum(in.upper))
-		default:
-			a.addArea(&row.Areas[i], inner.unbounded+cut*last.unbounded,
-				a.area(inner.level, last.level*tail-first.level*head), a.area(inner.observed, last.observed*tail-first.observed*head),
-				a.area(inner.lower, last.lower*tail-first.lower*head), a.area(inner.upper, last.upper*tail-first.upper*head))
+		if !a.values {
+			continue
 		}
+		if share.Then == model.ThenLast {
+			in := &a.at[b.last].within
+			a.addArea(&share.Areas[i], in.unbounded, a.sum(in.level), a.sum(in.observed), a.sum(in.lower), a.sum(in.upper))
+			continue
+		}
+		sure := area{later.before.level - earlier.before.level, last.level*tail - first.level*head}
+		observed := area{later.before.observed - earlier.before.observed, last.observed*tail - first.observed*head}
+		lower := area{later.before.lower - earlier.before.lower, last.lower*tail - first.lower*head}
+		upper := area{later.before.upper - earlier.before.upper, last.upper*tail - first.upper*head}
+		unbounded := later.before.unbounded - earlier.before.unbounded + cut*last.unbounded
+		if !finish {
+			a.addArea(&share.Areas[i], unbounded, a.exactly(sure), a.exactly(observed), a.exactly(lower), a.exactly(upper))
+			continue
+		}
+		length := share.Bucket(i).Intersect(model.Span{From: share.Start, To: model.Forever}).Length()
+		mean := func(more area) float64 {
+			whole, divisor := area{sure.slots + more.slots, sure.rest + more.rest}, float64(length)*power
+			if n := float64(whole.slots) * float64(a.period); math.Abs(n)+math.Abs(float64(whole.rest)) < 1<<52 && divisor < 1<<52 {
+				return (n + float64(whole.rest)) / divisor * unit // both sides are exact, so this rounds once
+			}
+			mean, _ := a.exactly(whole).Over(max(length, 1))
+			return mean
+		}
+		c.Lower = mean(area{})
+		c.Observed, c.Upper = c.Lower, c.Lower
+		if observed != (area{}) {
+			c.Observed = mean(observed)
+		}
+		if lower != (area{}) {
+			c.Lower = mean(lower)
+		}
+		if upper != (area{}) {
+			c.Upper = mean(upper)
+		}
+		below, above := halves(unbounded)
+		if below > 0 {
+			c.Lower = math.Inf(-1)
+		}
+		if above > 0 {
+			c.Upper = math.Inf(1)
+		}
+	}
+	if finish {
+		share.KeepFigures()
 	}
 }
 
+// area is that of some units for a slot each, and of some for a millisecond.
+type area struct{ slots, rest int64 }
+
 // presence returns the slots that lie in holes, and those whose rows have a reading.
-func presence(s *sums) (holed, present int64) {
-	holed, unread := halves(s.lacking)
-	_, all := halves(s.dark)
+func (t *tallies) presence() (holed, present int64) {
+	holed, unread := halves(t.lacking)
+	_, all := halves(t.dark)
 	return holed, all - unread
 }
 
-// area returns that of some units for a slot each, and of some for a millisecond.
-func (a *adder) area(slots, rest int64) exact.Sum {
+func (a *adder) exactly(x area) exact.Sum {
 	const small = 1 << 40 // times a period, it leaves room for the rest
 	switch {
-	case slots|rest == 0:
+	case x == area{}:
 		return exact.Sum{}
-	case uint64(slots+small) < 2*small:
-		return a.sum(slots*a.period + rest)
+	case uint64(x.slots+small) < 2*small:
+		return a.sum(x.slots*a.period + x.rest)
 	}
-	return a.sum(slots).Times(a.period).Add(a.sum(rest))
+	return a.sum(x.slots).Times(a.period).Add(a.sum(x.rest))
 }
 
 func (a *adder) addArea(to *model.Area, unbounded pair, sure, observed, lower, upper exact.Sum) {

@@ -118,8 +118,8 @@ func (c *curve) addDoubts(s *steps, r *record, from, n int) (has [5]bool) {
 		}
 		for i := range r.classes {
 			for doubt, b := range &r.classes[i] {
-				below, above := halves(b.unbounded)
-				bounds[i][doubt] = [...]float64{1: float64(b.lower) * each, float64(b.upper) * each, float64(below), float64(above)}[k]
+				below, above := halves(b[noBound])
+				bounds[i][doubt] = [...]float64{1: float64(b[lowerBound]) * each, float64(b[upperBound]) * each, float64(below), float64(above)}[k]
 			}
 		}
 		list := stepsIn(list, n)

@@ -47,7 +47,6 @@ func (d *draft) finish(r, earlier *record) {
 	d.codes, r.counts = d.codes[:0], make([]uint16, dayCounts*len(r.earliest))
 	if earlier != nil {
 		copy(r.counts, earlier.counts)
-		r.size = earlier.size
 	}
 	for h, open := range d.open {
 		if open {
@@ -70,7 +69,8 @@ func (d *draft) finish(r, earlier *record) {
 			d.total(r, earlier, h)
 		} else {
 			r.pieces, r.held, r.codes = append(r.pieces, earlier.piecesOf(h)...), append(r.held, earlier.heldOf(h)...), append(r.codes, earlier.codesOf(h)...)
-			next.before.addBetween(&earlier.hours[h].before, &earlier.hours[h+1].before, 1)
+			next.before.addTimes(&earlier.hours[h+1].before, 1)
+			next.before.addTimes(&earlier.hours[h].before, -1)
 		}
 		next.pieces, next.held = uint32(len(r.pieces)), uint32(len(r.held))
 	}
@@ -106,6 +106,7 @@ func (d *draft) encode(r *record, h int) {
 func (d *draft) total(r, earlier *record, h int) {
 	head, total := &r.hours[h], &r.hours[h+1].before
 	total.level += head.least*int64(d.hourSlots) + sumCodes(r.codesOf(h), head.width, 0, d.hourSlots)
+	total.dark += int64(len(r.laneOf)*d.hourSlots) * second
 	for _, p := range d.pieces[h] {
 		w := &weights[p.kind()]
 		total.add(w, &r.classes[r.classOf[p.rank()]][w.doubt&3], int64(p.to()-p.from()))

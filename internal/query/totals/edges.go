@@ -42,7 +42,7 @@ type plan struct {
 }
 
 type edge struct {
-	slot        int32 // counted from the origin
+	slot        int32 // in its hour
 	offset      int32 // in its slot
 	inRow       int32 // its offset in its row
 	slotInRow   uint16
@@ -56,8 +56,9 @@ type bucket struct{ from, to, last uint16 }
 type stop struct {
 	hour       int // in its day
 	first, end int
-	// next has, for each slot of the hour and for its end, how many of those edges lie in earlier slots. It is nil if
-	// the only edge is the hour's beginning.
+	// inner is false if the only edge is the hour's beginning.
+	inner bool
+	// next has, for each slot of the hour and for its end, how many of several edges lie in earlier slots. It is nil for one edge.
 	next []uint16
 }
 
@@ -86,7 +87,7 @@ func (p *plan) findEdges(q *Question) {
 	add := func(t int64) uint16 {
 		if t > last {
 			since := t - p.origin
-			e := edge{slot: int32(since / p.period), inRow: int32(since % p.width), hour: uint16(since / model.Hour)}
+			e := edge{slot: int32(since % model.Hour / p.period), inRow: int32(since % p.width), hour: uint16(since / model.Hour)}
 			e.offset, e.slotInRow = e.inRow%int32(p.period), uint16(e.inRow/int32(p.period))
 			phase := slices.Index(offsets, e.inRow)
 			if phase < 0 && len(offsets) < remembered {
@@ -117,7 +118,9 @@ func (p *plan) findEdges(q *Question) {
 	}
 }
 
-func (p *plan) timeOf(e *edge) int64 { return p.origin + int64(e.slot)*p.period + int64(e.offset) }
+func (p *plan) timeOf(e *edge) int64 {
+	return p.origin + int64(e.hour)*model.Hour + int64(e.slot)*p.period + int64(e.offset)
+}
 
 func (p *plan) findStops(days int) {
 	hourSlots := p.hourSlots()
@@ -131,12 +134,10 @@ func (p *plan) findStops(days int) {
 			p.days = append(p.days, len(p.stops))
 		}
 		s, edges := stop{hour: h % dayHours, first: first, end: end}, p.edges[first:end]
-		alike := before.next != nil && slices.EqualFunc(edges, p.edges[before.first:before.end], func(a, b edge) bool {
-			return int(a.slot-b.slot) == int(a.hour-b.hour)*hourSlots
-		})
-		switch last := edges[len(edges)-1]; {
-		case int(last.slot) == h*hourSlots && last.offset == 0:
-		case alike:
+		s.inner = len(edges) > 1 || edges[0].slot > 0 || edges[0].offset > 0
+		switch {
+		case len(edges) == 1:
+		case before.next != nil && slices.EqualFunc(edges, p.edges[before.first:before.end], func(a, b edge) bool { return a.slot == b.slot }):
 			s.next = before.next
 		default:
 			s.next = make([]uint16, hourSlots+1)
@@ -144,7 +145,7 @@ func (p *plan) findStops(days int) {
 			for i := range len(edges) + 1 {
 				until := hourSlots
 				if i < len(edges) {
-					until = int(edges[i].slot) - h*hourSlots
+					until = int(edges[i].slot)
 				}
 				for ; slot <= until; slot++ {
 					s.next[slot] = uint16(i)
@@ -158,10 +159,4 @@ func (p *plan) findStops(days int) {
 	}
 }
 
-// firstEdge returns the first edge at or after a stop, or the number of edges.
-func (p *plan) firstEdge(stop int) int {
-	if stop == len(p.stops) {
-		return len(p.edges)
-	}
-	return p.stops[stop].first
-}
+func (p *plan) stopsOf(day int) []stop { return p.stops[p.days[day]:p.days[day+1]] }

@@ -101,7 +101,7 @@ func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot
 
 // bytes returns about the memory that a book needs for a roster, which may be nil, and to follow its sources.
 func (r *Roster) bytes() int64 {
-	const bookBytes, laneBytes = 1024, 160
+	const bookBytes, laneBytes = 4096, 160
 	if r == nil {
 		return 0
 	}
@@ -133,6 +133,10 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 		return 0, false
 	}
 	k.sweepAfter(sweepEvery, 0)
+	filled := b.filled.Load()
+	if s.Lanes == s.Roster.fit && filled != nil && filled.Intersect(span) == span {
+		return 0, true
+	}
 	if !b.mu.TryLock() { // another question is deriving or patching
 		return 0, whole
 	}
@@ -188,10 +192,8 @@ func (k *Keeper) sweepAfter(pause, room int64) {
 	// The bytes by the second of their last use.
 	used := map[int64]int64{}
 	k.eachBook(func(_ any, b *book) {
-		for _, entries := range b.days {
-			for i := range entries {
-				used[entries[i].used] += entries[i].bytes()
-			}
+		for e := range b.each(model.Always) {
+			used[e.used] += e.bytes()
 		}
 	})
 	before, excess := int64(-1), k.bytes.Load()+room-k.Memory
@@ -209,8 +211,8 @@ func (k *Keeper) sweep(before int64) {
 		if b.follower != nil && b.follower.Lost() {
 			b.reset()
 		}
-		b.remove(func(_ int64, e *entry) bool { return e.used < before })
-		if len(b.days) == 0 && b.used.Load() < before {
+		b.remove(func(e *entry) bool { return e.used < before })
+		if b.entries == 0 && b.used.Load() < before {
 			b.reset()
 			b.closed = true
 			k.bytes.Add(-b.planned.Load().bytes())

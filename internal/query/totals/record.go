@@ -17,6 +17,12 @@ const dayHours = 24
 // record is the running totals of some lanes in one day. It never changes, so questions read it without a lock.
 // A lane's rank is its place among the record's lanes.
 type record struct {
+	lists
+	hours [dayHours + 1]hour
+}
+
+// lists is a record but for its hours.
+type lists struct {
 	*cast
 	pieces []piece     // hour by hour
 	held   []heldLevel // likewise
@@ -29,7 +35,6 @@ type record struct {
 	size float64
 	// sparse has the lanes whose pieces may leave a gap uncounted, and blind those that were [model.LevelSource.Blind].
 	sparse, blind tile.Set
-	hours         [dayHours + 1]hour
 }
 
 // hour has the totals from midnight to its beginning, and says where its own lists begin.
@@ -84,10 +89,14 @@ func (s scale) units(v float64) (int64, bool) {
 // class has what a lane with some limits adds to the bounds of a sum, by how it is in doubt.
 type class [4]bound
 
-type bound struct {
-	lower, upper int64
-	unbounded    pair // below, and above
-}
+// bound has these words.
+type bound [3]int64
+
+const (
+	lowerBound = iota
+	upperBound
+	noBound // the [pair] of 1 if there is none below, and 1 if there is none above
+)
 
 // The ways in which a lane can be in doubt.
 const (
@@ -205,16 +214,16 @@ func (k kind) lacksReading() bool { return k <= noReading }
 
 // add adds n slots of a piece, with a bound.
 func (s *sums) add(w *weight, b *bound, n int64) {
-	s.lower, s.upper, s.unbounded = s.lower+b.lower*n, s.upper+b.upper*n, s.unbounded+b.unbounded*n
+	s.lower, s.upper, s.unbounded = s.lower+b[lowerBound]*n, s.upper+b[upperBound]*n, s.unbounded+b[noBound]*n
 	s.missing, s.lacking, s.dark = s.missing+w.missing*n, s.lacking+w.lacking*n, s.dark+w.dark*n
 }
 
-// addBetween adds the difference of two running totals, whose units each have so many of its own.
-func (s *sums) addBetween(from, to *sums, each int64) {
-	s.level, s.observed = s.level+(to.level-from.level)*each, s.observed+(to.observed-from.observed)*each
-	s.lower, s.upper = s.lower+(to.lower-from.lower)*each, s.upper+(to.upper-from.upper)*each
-	s.unbounded, s.missing = s.unbounded+to.unbounded-from.unbounded, s.missing+to.missing-from.missing
-	s.lacking, s.dark = s.lacking+to.lacking-from.lacking, s.dark+to.dark-from.dark
+// addAfter adds some sums, and others whose units each have so many of its own.
+func (s *sums) addAfter(o, later *sums, each int64) {
+	s.level, s.observed = s.level+o.level+later.level*each, s.observed+o.observed+later.observed*each
+	s.lower, s.upper = s.lower+o.lower+later.lower*each, s.upper+o.upper+later.upper*each
+	s.unbounded, s.missing = s.unbounded+o.unbounded+later.unbounded, s.missing+o.missing+later.missing
+	s.lacking, s.dark = s.lacking+o.lacking+later.lacking, s.dark+o.dark+later.dark
 }
 
 // addTimes adds other sums n times.
@@ -297,21 +306,22 @@ const noPhase = math.MaxInt32
 
 // setClass counts a lane with some limits, and tells whether those fit the scale.
 func (c *cast) setClass(k *class, limits model.Limits) (fits bool) {
-	var b bound
+	var lower, upper int64
+	var unbounded pair
 	lowerFits, upperFits := true, true
 	if math.IsInf(limits.Min, 0) {
-		b.unbounded, c.unboundedDown = 1, true
+		unbounded, c.unboundedDown = 1, true
 	} else {
-		b.lower, lowerFits = c.units(limits.Min)
+		lower, lowerFits = c.units(limits.Min)
 	}
 	if math.IsInf(limits.Max, 0) {
-		b.unbounded, c.unboundedTop = b.unbounded+second, true
+		unbounded, c.unboundedTop = unbounded+second, true
 	} else {
-		b.upper, upperFits = c.units(limits.Max)
+		upper, upperFits = c.units(limits.Max)
 	}
-	k[certain], k[optional] = b, bound{min(b.lower, 0), max(b.upper, 0), b.unbounded}
-	c.hasLower, c.hasUpper = c.hasLower || b.lower != 0, c.hasUpper || b.upper != 0
-	c.limitSize += float64(max(b.upper, -b.upper, b.lower, -b.lower))
+	k[certain], k[optional] = bound{lower, upper, unbounded}, bound{min(lower, 0), max(upper, 0), unbounded}
+	c.hasLower, c.hasUpper = c.hasLower || lower != 0, c.hasUpper || upper != 0
+	c.limitSize += float64(max(upper, -upper, lower, -lower))
 	return lowerFits && upperFits
 }
 

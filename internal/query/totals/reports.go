@@ -35,13 +35,23 @@ func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span)
 		c.counts[lane] = Count{}
 	}
 	c.ends = c.ends[:0]
+	const ahead = 3 // days that memory is asked for
+	for i, r := range records {
+		if r != nil && (i == 0 || i == len(records)-1) {
+			vector.PrefetchAt(r)
+			vector.Prefetch(r.pieces)
+		}
+		if r != nil && i < ahead && len(records) > 1 {
+			vector.Prefetch(r.counts)
+		}
+	}
 	slots, rows := span.Whole(p.period), model.Span{From: model.Floor(span.From, p.width), To: model.Floor(span.To, p.width)}
 	for i, r := range records {
 		if r == nil {
 			continue
 		}
-		if i+1 < len(records) && records[i+1] != nil {
-			vector.Prefetch(records[i+1].counts)
+		if i+ahead < len(records) && records[i+ahead] != nil {
+			vector.Prefetch(records[i+ahead].counts)
 		}
 		if c.of == nil || c.of != r.cast && c.of.lanes != r.lanes {
 			c.flush(p)
@@ -49,10 +59,13 @@ func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span)
 		}
 		day := r.day()
 		c.slots += rows.Intersect(day).Length() / p.period
-		if span.Intersect(day) == day {
+		own, ownRows := slots.Intersect(day), rows.Intersect(day)
+		if own.Length() <= model.Day/2 {
+			c.addPieces(p, r, own, ownRows, 1)
+		} else { // the day, less the rest
 			vector.AddCounts(c.byRank, r.counts)
-		} else {
-			c.addPieces(p, r, slots.Intersect(day), rows.Intersect(day))
+			c.addPieces(p, r, model.Span{From: day.From, To: own.From}, model.Span{From: day.From, To: ownRows.From}, -1)
+			c.addPieces(p, r, model.Span{From: own.To, To: day.To}, model.Span{From: ownRows.To, To: day.To}, -1)
 		}
 		if day.Contains(span.From) {
 			c.addEnd(p, r, span, 0)
@@ -64,22 +77,26 @@ func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span)
 	c.flush(p)
 }
 
-// addPieces adds the holes of some slots, and the unread slots of some rows. Both lie in a record's day.
-func (c *counter) addPieces(p pace, r *record, slots, rows model.Span) {
+// addPieces adds the holes of some slots, and the unread slots of some rows. Both lie in a record's day. With a sign of -1
+// it takes them away.
+func (c *counter) addPieces(p pace, r *record, slots, rows model.Span, sign int32) {
+	if slots.Empty() && rows.Empty() {
+		return
+	}
 	slotOf := func(t int64) int { return int((t - r.midnight) / p.period) }
 	hourSlots, stride := p.hourSlots(), len(r.earliest)
 	from, to, firstRow, endRow := slotOf(slots.From), slotOf(slots.To), slotOf(rows.From), slotOf(rows.To)
-	for h := from / hourSlots; h*hourSlots < to; h++ {
+	for h := min(from, firstRow) / hourSlots; h*hourSlots < max(to, endRow); h++ {
 		at := h * hourSlots
 		for _, piece := range r.piecesOf(h) {
 			k, rank, begin, end := int(piece.kind()), int(piece.rank()), at+piece.from(), at+piece.to()
 			if piece.kind().lacksReading() {
-				c.byRank[unreadSlots*stride+rank] += int32(max(min(end, endRow)-max(begin, firstRow), 0))
+				c.byRank[unreadSlots*stride+rank] += sign * int32(max(min(end, endRow)-max(begin, firstRow), 0))
 			}
 			if piece.kind() <= beginsTail {
-				c.byRank[(gapSlots+k/2)*stride+rank] += int32(max(min(end, to)-max(begin, from), 0))
+				c.byRank[(gapSlots+k/2)*stride+rank] += sign * int32(max(min(end, to)-max(begin, from), 0))
 				if uint(begin-from) < uint(to-from) {
-					c.byRank[(gapsBegun+k/2)*stride+rank] += int32(k % 2)
+					c.byRank[(gapsBegun+k/2)*stride+rank] += sign * int32(k%2)
 				}
 			}
 		}

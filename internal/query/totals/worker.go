@@ -259,8 +259,9 @@ func (w *Worker) Close() {
 	w.sheaf, w.state.records = nil, w.state.records[:0]
 }
 
-// Flush adds to a share all the sheaves that have been opened for it.
-func (w *Worker) Flush(q *Question, share *level.Share) (err error) {
+// Flush adds to a share all the sheaves that have been opened for it. With finish, they are all the sources of the share, and
+// nobody will ask for the rounding of its figures.
+func (w *Worker) Flush(q *Question, share *level.Share, finish bool) (err error) {
 	defer w.Forget()
 	for _, l := range w.lives {
 		share.AddLife(&model.LevelSource{Period: 1, Hold: 1, Life: l.Span}, l.sources)
@@ -270,7 +271,7 @@ func (w *Worker) Flush(q *Question, share *level.Share) (err error) {
 		for ; n < len(rest) && rest[n].Roster.pace == p.pace && bounds.beside(rest[n].extent).fits(p); n++ {
 			bounds = bounds.beside(rest[n].extent)
 		}
-		err, rest = w.addTogether(q, p, bounds.scale, rest[:n], share), rest[n:]
+		err, rest = w.addTogether(q, p, bounds.scale, rest[:n], share, finish && n == len(w.waiting)), rest[n:]
 	}
 	return err
 }
@@ -284,24 +285,19 @@ func (w *Worker) Forget() {
 }
 
 // addTogether adds sheaves that have one plan, and fit the words of an adder in some scale.
-func (w *Worker) addTogether(q *Question, p *plan, s scale, sheaves []waiting, share *level.Share) error {
+func (w *Worker) addTogether(q *Question, p *plan, s scale, sheaves []waiting, share *level.Share, finish bool) error {
 	a, days := &w.adder, int(q.Whole(model.Day).Length()/model.Day)
 	a.reset(p, s, q.additive())
 	records := w.records[sheaves[0].first:][:days*len(sheaves)]
 	for i := range sheaves {
-		a.doubts = a.doubts[:0]
-		for day, r := range records[i*days:][:days] {
-			if r != nil {
-				a.add(r, day)
-			}
-		}
+		a.addSheaf(records[i*days:][:days], records[(i+1)*days:min((i+2)*days, len(records))])
 		err := w.settleDoubts(sheaves[i].shard, sheaves[i].Roster, a.doubts, func(edge int) int64 { return p.timeOf(&p.edges[edge]) },
-			func(d doubt) { a.own[d.edge].early++ })
+			func(d doubt) { a.at[d.edge].early++ })
 		if err != nil {
 			return err
 		}
 	}
-	a.addTo(&share.LevelRow)
+	a.addTo(share, finish)
 	if !q.additive() {
 		share.AddSlotted(&curve{p.pace, s, p.origin, days, slices.Clone(records)})
 	}
