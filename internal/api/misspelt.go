@@ -58,6 +58,7 @@ func labelsIn(parsed parser.Expr) (selecting, grouping []string) {
 				selecting = append(selecting, m.Name)
 			}
 		case *parser.AggregateExpr:
+			relabels = relabels || node.Op == parser.COUNT_VALUES
 			if !node.Without {
 				grouping = append(grouping, node.Grouping...)
 			}

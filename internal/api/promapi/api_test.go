@@ -35,8 +35,8 @@ func TestEndpoints(t *testing.T) {
 
 	t.Run("unsupported expressions are refused by name", func(t *testing.T) {
 		for expr, name := range map[string]string{
-			`"text"`:                  "string",
-			`count_values("v", load)`: "aggregation count_values", `histogram_sum(load)`: "function histogram_sum",
+			`"text"`:                          "string",
+			`histogram_sum(load)`:             "function histogram_sum",
 			`sum without (__lacuna__) (load)`: "without __lacuna__",
 		} {
 			status, body := a.post(t, "query", "query="+url.QueryEscape(expr))

@@ -109,6 +109,20 @@ func TestAMachineThatIsOffOrRetiredStopsCounting(t *testing.T) {
 	a.expect(t, `quantile_over_time(0.5, sum(jobs)[5m:])`, 12, map[string]float64{"{}": 4})
 }
 
+func TestAMachineWhoseValueIsUnknownMayCountForAnyValue(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	for name, value := range map[string]float64{"one": 8, "two": 8, "three": 0.5} {
+		minutes := map[bool]int{true: 5, false: 10}[name == "two"]
+		a.steady(t, wire.Machine{Name: name, Site: "a", Start: minuteAt(0), Streams: jobs(wire.Minute, wire.Minute)}, value, minutes)
+	}
+	a.expect(t, `count_values("v", jobs)`, 3, map[string]float64{`{v="8"}`: 2, `{v="0.5"}`: 1})
+	a.expect(t, `count_values by (site) ("machine", jobs)`, 3, map[string]float64{`{machine="8", site="a"}`: 2, `{machine="0.5", site="a"}`: 1})
+	a.expect(t, `count_values("v", jobs)`, 8, map[string]float64{
+		`{v="8"}lower`: 1, `{v="8"}upper`: 2, `{v="0.5"}lower`: 1, `{v="0.5"}upper`: 2, `{__unseen__="true"}lower`: 0, `{__unseen__="true"}upper`: 1,
+	})
+}
+
 func TestAStreamWithoutAHoldIsUnknownBetweenItsReadings(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)

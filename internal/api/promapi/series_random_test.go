@@ -40,6 +40,7 @@ func onSeries(random *rand.Rand) []string {
 		`load{gpu="a100"} * on (machine, job) group_left (gpu) load{gpu="new"}`, `sum by (gpu, rack) (load) < 60`,
 		`sum by (gpu) (load) - on (gpu) group_right () max by (gpu, site) (load)`, `load{site="cork"} unless on () load{gpu="new"}`,
 		`load{site="ayr"} and on (gpu) load{site="bern"}`, `absent(load{gpu="new"})`, `absent_over_time(load{rack="r2"}[2m])`,
+		`count_values("v", round(load / 20))`, `count_values without (gpu) ("gpu2", load > bool 40)`, `sum by (v) (count_values by (site) ("v", floor(load / 30)))`,
 		`count by (kind) (label_replace(load, "kind", "$1", "gpu", "(.).*"))`, `quantile_over_time(time() % 2 / 2, load[5m] @ end())`,
 		`count_over_time(load{gpu="new"}[4m:30s])`, `count(count_over_time((load > 0)[4m:30s]))`, `scalar(load{gpu="t4"})`,
 	}

@@ -89,6 +89,9 @@ func (r *rewriter) rewrite(part parser.Expr, needsMachine bool) (_ parser.Expr, 
 }
 
 func (r *rewriter) aggregation(e parser.AggregateExpr, needsMachine bool) (parser.Expr, addedLabels) {
+	if e.Op == parser.COUNT_VALUES {
+		e = asCount(e)
+	}
 	namesMachine, namesInstance := slices.Contains(e.Grouping, catalog.MachineLabel), r.namesInstance(e.Grouping, e.Expr)
 	var inner addedLabels
 	e.Expr, inner = r.rewrite(e.Expr, needsMachine || namesMachine && !e.Without)

@@ -21,8 +21,7 @@ func (c *compiler) aggregation(e *parser.AggregateExpr, s scope) node {
 	case e.Op == parser.TOPK || e.Op == parser.BOTTOMK:
 		return c.top(e, by, s)
 	case !how.Exists():
-		return c.fail(unsupported("the aggregation "+string(how),
-			"a missing reading could bring any label; count a filter instead"))
+		return c.fail(unsupported("the aggregation "+string(how), "use one that the manual lists"))
 	}
 	if c.isTallied(e, s) {
 		call := Unwrap(e.Expr).(*parser.Call)

@@ -73,6 +73,8 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 		return c.absent(Unwrap(e.Args[0]), s.reduced())
 	case "label_replace", "label_join":
 		return c.relabel(e, s)
+	case labelByValue.Name:
+		return c.labelledByValue(e, s)
 	case "histogram_quantile":
 		return c.histogramQuantile(e, s)
 	case "timestamp":

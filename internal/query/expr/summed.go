@@ -131,9 +131,9 @@ func labelsRead(e *parser.Call) (names []string) {
 	return names
 }
 
-// labelSet returns the label that label_replace or label_join sets, and "" for other functions.
+// labelSet returns the label that label_replace, label_join or count_values sets, and "" for other functions.
 func labelSet(e *parser.Call) string {
-	if e.Func.Name == "label_replace" || e.Func.Name == "label_join" {
+	if e.Func.Name == "label_replace" || e.Func.Name == "label_join" || e.Func == labelByValue {
 		return textOf(e.Args[1])
 	}
 	return ""
