@@ -112,15 +112,15 @@ func (e *evaluation) sample(operand node, w *windows, first int, resolution int6
 	if err := cmp.Or(err, e.reserve(0, len(v), w.ends.Count)); err != nil {
 		return nil, err
 	}
-	return v, e.inRuns(len(v), inside.Count+w.visits(int(w.length/resolution)), func(from, to int) error {
-		var h points.History
+	return v, e.inRuns(len(v), inside.Count+w.visits(int(w.length/resolution)), func(from, to int) (err error) {
+		subquery := w.ofSubquery()
 		for i := from; i < to; i++ {
 			if v[i].isUnseen() {
 				v[i].unseen = v[i].unseen.inWindows(v[i].Points, inside, w)
 			}
-			h.FromPoints(v[i].Points, inside.First, inside.Step)
-			if v[i].Points = w.of(e.ctx, &h); v[i].Points == nil {
-				return e.ctx.Err()
+			v[i].Points, err = subquery.Apply(e.ctx, v[i].Points, inside.First, inside.Step)
+			if err != nil {
+				return err
 			}
 			if own != nil {
 				w.keepOwn(v[i].Points, own[i], inside)

@@ -29,26 +29,6 @@ type hole struct {
 	period int64
 }
 
-// FromPoints sets it to those of a subquery, which are a step apart.
-func (h *History) FromPoints(points []bounds.Point, first, step int64) {
-	h.Reset()
-	h.first, h.step = first, step
-	for i, p := range points {
-		if p.HasLost() {
-			h.points = points
-		}
-		switch t := first + int64(i)*step; {
-		case p.Presence == bounds.Certain && p.Known():
-			h.Samples = append(h.Samples, promql.FPoint{T: t, F: p.Lower})
-			if p.Missing > 0 { // exact, but not complete
-				h.holes = append(h.holes, hole{bounds.Doubt{Point: p, First: t, Last: t}, 1})
-			}
-		case p.Presence != bounds.Absent:
-			h.holes = append(h.holes, hole{bounds.Doubt{Point: p, First: t, Last: t, Count: 1}, 1})
-		}
-	}
-}
-
 // Cut sets a window to the part of the history in (from, to].
 func (h *History) Cut(w *bounds.Window, from, to int64) {
 	samples := h.Samples[sort.Search(len(h.Samples), func(i int) bool { return h.Samples[i].T > from }):]

@@ -136,3 +136,34 @@ func BenchmarkWindows(b *testing.B) {
 		})
 	}
 }
+
+func TestSlidingThroughRoundedPointsGivesWhatEachWindowGivesAlone(t *testing.T) {
+	for _, name := range []string{"min_over_time", "max_over_time", "sum_over_time", "avg_over_time", "first_over_time", "last_over_time", "changes", "rate"} {
+		f, _ := WindowFunctionNamed(name)
+		random, caller, slid := rand.New(rand.NewPCG(5, 6)), NewCaller(), 0
+		var sweep Sweep
+		for round := range 150 {
+			times, inner := make([]int64, 60), make([]Point, 60)
+			for i := range inner {
+				times[i], inner[i] = int64(i+1)*1000, preparations[round%3](Exactly(float64(1+random.IntN(40))/10), [2]float64{0.01})
+			}
+			length := 1 + random.IntN(20)
+			grid, points := &model.Grid{Span: model.Span{From: 1, To: model.Forever}, Step: 2000, Width: 1000 * int64(length), Buckets: 20}, make([]Point, 20)
+			sweep.SetTimes(f, grid, 0, grid.Buckets, times, nil)
+			left := sweep.ApplyToPoints(func(i int) *Point { return &inner[i] }, points)
+			for step, got := range points {
+				want := caller.Call(f, subquery(inner[2*step:][:length]), Exactly(0))
+				if slices.Contains(left, int32(step)) {
+					continue
+				}
+				if !slices.Equal(got.Append(nil), want.Append(nil)) {
+					t.Fatalf("%s of %v is %v, want %v", name, inner[2*step:][:length], got, want)
+				}
+				slid += int(got.Presence / Certain)
+			}
+		}
+		if slid < 300 {
+			t.Errorf("%s gave only %d points", name, slid)
+		}
+	}
+}

@@ -29,8 +29,11 @@ type Sweep struct {
 	// greatestDigits is a size above 0 that none of those exceeds.
 	greatestDigits int64
 	terms          []float64
-	peaks          [2]peak
-	groups         []gathered
+	// columns has the values of a subquery's points and their widest bounds, and widest the results for one of those.
+	columns [3][]float64
+	widest  []Point
+	peaks   [2]peak
+	groups  []gathered
 	// hasOdd tells that some cut has no fraction.
 	hasOdd bool
 }
@@ -141,6 +144,40 @@ func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left [
 		slices.Sort(s.left)
 	}
 	return s.left
+}
+
+// ApplyToPoints is Apply for the exact points of a subquery, one at each time. They may have lost something.
+func (s *Sweep) ApplyToPoints(at func(i int) *Point, points []Point) (left []int32) {
+	values, least, most, lost := s.columns[0][:0], s.columns[1][:0], s.columns[2][:0], false
+	for i := range s.times {
+		p := at(i)
+		lower, upper := p.widestBounds()
+		values, least, most, lost = append(values, p.Lower), append(least, lower), append(most, upper), lost || p.lost
+	}
+	s.columns = [...][]float64{values, least, most}
+	rises := s.function.slide != nil && s.function.carry != nil // with each of its samples, so it can take each column by itself
+	switch {
+	case !areOrdinary(values) || lost && !(rises && areOrdinary(least) && areOrdinary(most)):
+		s.left = append(s.left[:0], s.doubted...)
+		s.leaveAll()
+		slices.Sort(s.left)
+		return s.left
+	case !lost || len(s.cuts) == 0:
+		return s.Apply(values, points, nil)
+	}
+	s.Apply(values, points, nil)
+	n := len(points)
+	s.widest = buffers.Sized(s.widest, 2*n)
+	clear(s.widest)
+	s.function.slide(s, least, s.widest[:n])
+	s.function.slide(s, most, s.widest[n:])
+	for _, c := range s.cuts {
+		lower, _ := s.widest[c.step].widestBounds()
+		_, upper := s.widest[n+int(c.step)].widestBounds()
+		points[c.step] = points[c.step].between(lower, upper)
+	}
+	slices.Sort(s.left)
+	return slices.Compact(s.left)
 }
 
 // applyChanges is for the functions that add up.
