@@ -38,6 +38,9 @@ func (e *evaluation) changingLabels(p *plan, span model.Span) []string {
 		}
 		for i := range selected.Sources {
 			source := &selected.Sources[i]
+			if source.Machine.Term() == 1 && source.Machine.End == catalog.NoEnd { // so it has no other
+				continue
+			}
 			if terms := snapshot.Terms(source.Machine.Name); len(terms) > 1 && !seen[source.Machine.Name] {
 				seen[source.Machine.Name] = true
 				noteChanges(changing, terms, source.Metric, span)
