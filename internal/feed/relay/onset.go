@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -60,6 +61,38 @@ func (r *request) isFirstFor(s shortScrape, rule *Rule) bool {
 	return s.follows == 0 || s.follows < since
 }
 
+// formerRules stands for those of earlier flags, among the rules that are done with.
+var formerRules = new(Rule)
+
+// noteFormerStreams leaves a hole from a bare first scrape until the flags changed, for each stream that the machine may have had
+// under the flags of then. It tells whether that is done.
+func (r *request) noteFormerStreams(s shortScrape) (isDone bool) {
+	machine, isDone := r.machineOfUp(&s.up), true
+	for _, former := range r.tx.FormerStreams(s.time+s.interval, s.opened) {
+		own := r.tx.Peek(machine, former.Metric)
+		if machine == "" || own != nil && own.Start != 0 && own.Start <= s.time || !r.mayHaveHad(s.instanceKey, former) {
+			continue
+		}
+		next := s.time + model.Ceil(max(former.Until-s.time, 1), s.interval)
+		isDone = r.tx.MayLack(machine, former.Metric, model.Span{From: s.time, To: next}) && isDone
+	}
+	return isDone
+}
+
+// mayHaveHad tells whether an exporter's metric is now selected as series, or is a dropped stream that others of its job have.
+func (r *request) mayHaveHad(of instanceKey, former spool.FormerStream) bool {
+	if spool.NewTarget(nil, r.selectorsOf(of).Profile(of.labels())).Allows()(former.Metric) {
+		return true
+	}
+	for machine, outlets := range r.outlets {
+		isOfJob := func(o *outlet) bool { return o.job == of.job }
+		if former.IsDropped && slices.ContainsFunc(outlets, isOfJob) && r.tx.Peek(machine, former.Metric) != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // noteShort sees to it that a machine's streams begin no later than a scrape which may lack all their samples. If the machine
 // has none yet, a bare first scrape makes those due that others of its job have. Any other may have met a filter that spares
 // those others. It adds to the rules that are done with.
@@ -67,6 +100,9 @@ func (r *request) noteShort(s shortScrape, done []*Rule) []*Rule {
 	hold := cadence.Hold(s.interval)
 	// Series that have come with other times than their scrapes were not lost.
 	mayHaveOwnTimes := s.isBare && len(cmp.Or(r.instances[s.instanceKey], &instance{}).members) > 0
+	if s.isBare && s.follows == 0 && !slices.Contains(done, formerRules) && r.noteFormerStreams(s) {
+		done = append(slices.Clip(done), formerRules)
+	}
 	hasNoFilter := r.isUnfiltered(s.instanceKey)
 	for i := range r.Rules {
 		rule := &r.Rules[i]

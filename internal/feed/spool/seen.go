@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -134,6 +135,18 @@ func (tx *Tx) Ran(s *Source, ran model.Span) {
 	if ran.To > max(s.scrapedAt, tx.spool.openedAt()) { // an earlier scrape may have been for another target
 		tx.spool.noteScraped(s, s.target, ran.To-1)
 	}
+	newest := tx.spool.newestFlag()
+	for _, t := range []int64{max(ran.From, newest), ran.To - 1} {
+		if newest != 0 && newest < ran.To && s.outgrowsTermAt(t) { // whatever its labels, it was scraped under the present flags
+			tx.spool.noteScraped(s, s.target, t)
+		}
+	}
+}
+
+// outgrowsTermAt tells whether the source's target allows more than the one that is declared for time t.
+func (s *Source) outgrowsTermAt(t int64) bool {
+	declared, _ := s.declaredAt(t)
+	return s.target != nil && declared != nil && len(listings.Beyond(&s.target.Target, declared)) > 0
 }
 
 // Saw says that the caller has taken a reading at time t, for which the spool had no room.

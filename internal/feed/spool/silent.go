@@ -39,6 +39,7 @@ func (s *Spool) Select(rules map[string][]client.Rule) {
 		s.keptTrouble(s.commit(nil, nil))
 	}
 	s.findUnheard()
+	s.findStreams()
 }
 
 // silence is the sources of a machine that has had no sample since some flag was given.

@@ -97,6 +97,8 @@ type Spool struct {
 	selected map[string][]client.Rule
 	// lastHeard has the time of the last reading of each machine that has had none under all of those, by the caller's name.
 	lastHeard map[string]int64
+	// streamsSince has the earliest start of each plain metric, as of [Spool.Select].
+	streamsSince map[string]int64
 	// renamed holds the archive's name for each machine whose own was in use.
 	renamed map[string]string
 	// labels is the checksum of the caller's, labelText their [ownFlag], and measured has the metrics whose greatest value is no flag.
