@@ -46,3 +46,19 @@ The answer was still wrong over 30 s after the healing began. [The list](../inte
 Our guess is `reachBack` in the spool's `lacks.go`. It gives the stream a history, which the catalog applies only to terms that have the stream. We did not find out why the first restart matters.
 
 The guess was right, and [that bug](bugs/lost-first-samples-miss-an-ended-term.md) is fixed. The guess about 8200458 was wrong: see [its cause](bugs/lost-samples-after-a-target-has-left.md).
+
+## Seeds from 8300001 on
+
+We began 1,200 at ce7dd425 with the [mend of a short target's sum](bugs/lost-spool-took-a-short-targets-up.md), with schedule 1 and in no order. We stopped after **865, of which 16 failed**.
+
+| seeds | class | traced |
+|---|---|---|
+| 8301010 | a wrong answer, and refused readings | [Mended](bugs/later-backup-ends-an-added-sum.md) |
+| 8300520 | kept readings are not sent again, after two lost clusters and a lost spool | Open, as `second-loss-cedes-kept-readings.list` |
+| 8300409, 8300519, 8300667, 8300807, 8300930, 8300934 | a term goes to a stand-in | no |
+| 8300511, 8300878, 8300922, 8301097 | a hole where nothing was lost | no |
+| 8300431, 8300494, 8300811, 8300874 | a refusal after the healing | no |
+
+Seeds seldom put several changes of a relay within a minute. About 900 short random lists that mixed only those, with lost samples and spools, gave eight wrong answers or bounds; a seed in 865 gave one.
+Two of the eight are the listed case of a job whose samples are all lost. In one, an operator retired a stream whose relay had no link. The other five led to mends.
+One more list ends with 3 readings in a tail where there were 2 before a restore, and is not traced: `start r1`, `wait 25s`, `exporter e1 node down`, `series r1 both`, `wait 12s`, `series r1 queue`, `wait 7s`, `flag-label r1 z`.

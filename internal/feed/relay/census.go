@@ -32,6 +32,8 @@ type census struct {
 	stored int64
 	// heard is when it last came, and wake when to look at it, by the relay's clock.
 	heard, wake int64
+	// isResumed says that its short scrape came under earlier flags, which have yet to be compared with the present ones.
+	isResumed bool
 }
 
 // counted is what has come of a scrape, or what one request has of it.
@@ -201,6 +203,17 @@ func (r *request) reviewCensus(k instanceKey, c *census) int64 {
 		awaited: awaited{k, first.time, first.interval, first.arrived}, up: r.upOfCensus(k, c), opened: first.arrived,
 		newest: c.scrapes[len(c.scrapes)-1].time, isBare: isBare, isOvertaken: c.wholeTo > first.time,
 	}
+	if c.isResumed {
+		resumed := s
+		resumed.opened = first.time
+		c.isResumed = !r.noteFormerStreams(resumed)
+	}
+	if r.interestOf(k).inSeries { // its scrapes are gathered now
+		if !c.isResumed {
+			c.scrapes = nil
+		}
+		return first.time * one(c.isResumed)
+	}
 	c.scrapes = slices.Clone(c.scrapes)
 	if c.scrapes[at].done = r.noteShort(s, first.done); s.isOvertaken {
 		c.scrapes = slices.DeleteFunc(c.scrapes, func(one counted) bool { return one.time < c.wholeTo })
@@ -213,10 +226,10 @@ func (r *request) reviewCensus(k instanceKey, c *census) int64 {
 // resumeCensus takes up a short scrape from its note.
 func (r *Relay) resumeCensus(n *note, now int64) {
 	k := r.exporterOf(n.series.address, n.series.labels)
-	if r.WholeAfter != 0 || r.interestOf(k).inSeries {
+	if r.WholeAfter != 0 {
 		r.spentNotes = append(r.spentNotes, k.noteID(censusNote, 0))
 		return
 	}
 	first := counted{time: n.shortAt, interval: int64(r.Interval), arrived: now, said: math.Inf(1)}
-	r.censuses[k] = &census{count: n.series.labels, scrapes: []counted{first}, stored: first.time, heard: now}
+	r.censuses[k] = &census{count: n.series.labels, scrapes: []counted{first}, stored: first.time, heard: now, isResumed: true}
 }

@@ -64,33 +64,23 @@ func (r *request) isFirstFor(s shortScrape, rule *Rule) bool {
 // formerRules stands for those of earlier flags, among the rules that are done with.
 var formerRules = new(Rule)
 
-// noteFormerStreams leaves a hole from a bare first scrape until the flags changed, for each stream that the machine may have had
+// noteFormerStreams leaves a hole from a short first scrape until the flags changed, for each stream that the machine may have had
 // under the flags of then. It tells whether that is done.
 func (r *request) noteFormerStreams(s shortScrape) (isDone bool) {
 	machine, isDone := r.machineOfUp(&s.up), true
 	for _, former := range r.tx.FormerStreams(s.time+s.interval, s.opened) {
 		own := r.tx.Peek(machine, former.Metric)
-		if machine == "" || own != nil && own.Start != 0 && own.Start <= s.time || !r.mayHaveHad(s.instanceKey, former) {
+		hadItsTime := former.Until-s.opened > patienceAt(s.interval, keepMember) // as behind a filter, where every scrape is short
+		if machine == "" || hadItsTime || own != nil && own.Start != 0 && own.Start <= s.time {
+			continue
+		}
+		if !former.IsDropped && !spool.NewTarget(nil, r.selectorsOf(s.instanceKey).Profile(s.labels())).Allows()(former.Metric) {
 			continue
 		}
 		next := s.time + model.Ceil(max(former.Until-s.time, 1), s.interval)
 		isDone = r.tx.MayLack(machine, former.Metric, model.Span{From: s.time, To: next}) && isDone
 	}
 	return isDone
-}
-
-// mayHaveHad tells whether an exporter's metric is now selected as series, or is a dropped stream that others of its job have.
-func (r *request) mayHaveHad(of instanceKey, former spool.FormerStream) bool {
-	if spool.NewTarget(nil, r.selectorsOf(of).Profile(of.labels())).Allows()(former.Metric) {
-		return true
-	}
-	for machine, outlets := range r.outlets {
-		isOfJob := func(o *outlet) bool { return o.job == of.job }
-		if former.IsDropped && slices.ContainsFunc(outlets, isOfJob) && r.tx.Peek(machine, former.Metric) != nil {
-			return true
-		}
-	}
-	return false
 }
 
 // noteShort sees to it that a machine's streams begin no later than a scrape which may lack all their samples. If the machine

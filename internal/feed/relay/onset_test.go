@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
@@ -93,6 +94,38 @@ func TestOpenFirstScrapesWithOnlyAnUpDeclareNoStream(t *testing.T) {
 		}
 	})
 	knowntest.Open(t, "has no stream", found)
+}
+
+// A machine's first scrapes have only reports. Its metric then goes to a selector, before the relay has declared the stream.
+func TestLostFirstSamplesOutlastTheirFlag(t *testing.T) {
+	t.Parallel()
+	// The flags change in slot 20.
+	for name, first := range map[string]int{"lost samples": 18, "a filter of long standing": 18 - int(keepMember.Milliseconds()/interval)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			waittest.InVirtualTime(t, func(t *testing.T) {
+				s, isFiltered := newSelectorInMemory(t), first < 18
+				send := func(from, to int, lacks int64) {
+					for slot := from; slot < to; slot++ {
+						s.send(s.scrape(s.at(slot), `instance="other"`, "go 1", "load 8")[lacks*one(isFiltered):]...)
+						s.send(s.scrape(s.at(slot), "", "load 8")[lacks:]...)
+					}
+				}
+				s.restart("load")
+				send(first, 20, 1)
+				s.pass(2 * settling)
+				s.Drained()
+				s.rule = ""
+				s.with("load")
+				send(20, 22, 0)
+				s.pass(time.Minute)
+				time.Sleep(10 * time.Second)
+				if s.total("load", first, first).Complete != isFiltered {
+					t.Errorf("the first scrape is unknown: %v", isFiltered)
+				}
+			})
+		})
+	}
 }
 
 func TestOnsets(t *testing.T) {

@@ -33,7 +33,7 @@ func (s *Spool) findStreams() {
 	}
 }
 
-// FormerStreams returns those that some machine had by time t, and whose flags have changed since a time of the caller's clock.
+// FormerStreams returns the plain metrics that some machine had by time t, and whose flags have changed since a time of the caller's clock.
 func (tx *Tx) FormerStreams(t, arrived int64) (former []FormerStream) {
 	s := tx.spool
 	given := s.rulesGivenAfter(arrived)
@@ -58,18 +58,30 @@ func (tx *Tx) FormerStreams(t, arrived int64) (former []FormerStream) {
 
 // MayLack gives a machine a tail for a metric in some span. It tells whether it could, which takes a source of that machine.
 func (tx *Tx) MayLack(machine, metric string, span model.Span) bool {
-	var carrier *Source
-	for _, source := range tx.spool.byName {
-		if source.local == machine && !source.isAside() && (carrier == nil || source.id < carrier.id) {
-			carrier = source
-		}
-	}
+	carrier := tx.oldestSourceOf(machine)
 	if carrier == nil {
 		return false
 	}
 	span = model.Span{From: carrier.Tick(span.From), To: carrier.Tick(span.To)}
+	if cmp.Or(carrier.Start, carrier.first, model.Forever) >= span.To { // a tail needs its machine to have begun
+		tx.Due(carrier, span.From)
+	}
 	carrier.see(sighting{span, unheard, newTarget(&client.Target{Profile: []client.Rule{{Metric: metric, MaxSeries: 1}}})})
 	tx.spool.redeclare(carrier)
 	tx.spool.unsaved[carrier] = true
 	return true
+}
+
+// oldestSourceOf returns nil for a machine that had no source when the transaction first asked.
+func (tx *Tx) oldestSourceOf(machine string) *Source {
+	if tx.oldest == nil {
+		tx.oldest = map[string]*Source{}
+		for _, source := range tx.spool.byName {
+			known := tx.oldest[source.local]
+			if !source.isAside() && (known == nil || source.id < known.id) {
+				tx.oldest[source.local] = source
+			}
+		}
+	}
+	return tx.oldest[machine]
 }

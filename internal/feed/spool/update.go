@@ -22,6 +22,9 @@ var ErrFull = errors.New("the spool is full: restore the link to the archive, or
 
 // Tx numbers readings. It is valid only during [Spool.Update].
 type Tx struct {
+	// oldest is what [Tx.oldestSourceOf] has found, by machine.
+	oldest map[string]*Source
+
 	spool   *Spool
 	began   time.Time
 	before  map[*Source]Source
