@@ -28,6 +28,7 @@ import (
 var (
 	mixQuestions = flag.Int("questions", 2000, "questions of the mix that BenchmarkMix draws")
 	mixSettling  = flag.Int("settling", 2000, "questions that BenchmarkMix asks before it measures")
+	mixOnly      = flag.String("only", "", "the one simulated metric of BenchmarkMix, in place of the usual five")
 	mixKind      = flag.String("mix", "levels", "the mix of BenchmarkMix: levels or over")
 	mixLate      = flag.Bool("late", false, "give each day of BenchmarkMix a second part, with one run in 50")
 	mixFormat    = flag.Int64("format", 3, "the format of BenchmarkMix's files; needs a -dir of its own")
@@ -46,12 +47,15 @@ type headline struct {
 // newHeadline has -days of running_jobs and a week of the other metrics. Today is in a few parts, its last
 // minutes are in no file yet, and one site in ten has been silent for two hours.
 func newHeadline(b *testing.B) *headline {
-	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/mix-", *benchMachines, "-", *benchDays)
+	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/mix-", *mixOnly, *benchMachines, "-", *benchDays)
 	h := &headline{testCluster: newClusterOn(b, 6, vfs.OS, dir)}
 	h.format.Store(*mixFormat)
 	h.now = start + *benchDays*model.Day - 5*model.Hour + 1_234_567
 	streams := sim.AllStreams(max(start, h.now-8*model.Day))
 	streams[0].Start = start
+	if *mixOnly != "" {
+		streams = []sim.Stream{{Metric: sim.Metric(*mixOnly), Start: start}}
+	}
 	var err error
 	h.Federation, err = sim.New(sim.Config{Seed: 1, Machines: *benchMachines, Streams: streams})
 	must(b, err)

@@ -3,7 +3,6 @@ package totals
 import (
 	"math"
 
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/model"
@@ -136,7 +135,7 @@ func (a *adder) add(r *record, stops []stop) {
 		case !s.inner:
 			continue
 		case s.next == nil:
-			a.addAtOne(r, s, classes)
+			a.addAtOne(r, s, classes, each)
 		default:
 			a.addAtMany(r, s, classes)
 		}
@@ -148,24 +147,27 @@ func (a *adder) add(r *record, stops []stop) {
 }
 
 // addAtOne adds the pieces of an hour that has one edge.
-func (a *adder) addAtOne(r *record, s *stop, classes []class) {
+func (a *adder) addAtOne(r *record, s *stop, classes []class, each int64) {
 	at, slot, pieces := &a.at[s.first], int(a.edges[s.first].slot), r.piecesOf(s.hour)
-	a.covering = buffers.Sized(a.covering, len(pieces)+1)
-	var covering []piece
-	at.before.tallies, covering = tallyBefore(at.before.tallies, a.covering, pieces, slot)
-	if r.hasUpper {
-		at.before.upper += boundBefore(pieces, slot, r.classOf, classes, upperBound)
-	}
-	if r.hasLower {
-		at.before.lower += boundBefore(pieces, slot, r.classOf, classes, lowerBound)
-	}
-	if r.unboundedDown || r.unboundedTop {
-		at.before.unbounded += boundBefore(pieces, slot, r.classOf, classes, noBound)
+	var before vector.PieceSums
+	a.covering = vector.SumPieces(&before, a.covering[:0], pieces, slot, &kindFlags, r.upperOf)
+	at.before.missing += int64(before.Flagged[0]) + int64(before.Flagged[1])*second
+	at.before.lacking += int64(before.Flagged[2]) + int64(before.Flagged[3])*second
+	at.before.dark += int64(before.Flagged[4])
+	if r.simple {
+		at.before.upper += before.Weighed * each
+		at.before.unbounded += int64(before.Flagged[5]) * r.classes[0][certain][noBound]
+	} else {
+		var bounds sums
+		for _, p := range pieces {
+			bounds.add(&weight{}, &classes[r.classOf[p.rank()]][weights[p.kind()].doubt&3], int64(max(min(slot, p.to())-p.from(), 0)))
+		}
+		at.before.addTimes(&bounds, 1)
 	}
 	lanes := int64(len(r.laneOf)) * second
 	at.before.dark, at.within.dark = at.before.dark+lanes*int64(slot), at.within.dark+lanes
 	var unread Lanes
-	for _, p := range covering {
+	for _, p := range a.covering {
 		w := &weights[p.kind()]
 		at.within.add(w, &classes[r.classOf[p.rank()]][w.doubt&3], 1)
 		if p.kind().lacksReading() {
@@ -175,29 +177,15 @@ func (a *adder) addAtOne(r *record, s *stop, classes []class) {
 	a.addEarly(r, s.first, unread)
 }
 
-// tallyBefore adds to some tallies the slots that pieces have before one. It also returns the pieces that cover that slot, in some room.
-func tallyBefore(t tallies, room, pieces []piece, slot int) (_ tallies, covering []piece) {
-	covered := 0
-	for _, p := range pieces {
-		w, since, length := &weights[p.kind()], slot-p.from(), p.to()-p.from()
-		n := int64(max(min(since, length), 0))
-		t.missing, t.lacking, t.dark = t.missing+w.missing*n, t.lacking+w.lacking*n, t.dark+w.dark*n
-		room[covered] = p
-		if uint(since) < uint(length) {
-			covered++
-		}
+// kindFlags has the weights of each kind as bits: the halves of its tallies in order, and then whether it is in doubt.
+var kindFlags = func() (flags [16]byte) {
+	for k, w := range &weights {
+		inGaps, inTails := halves(w.missing)
+		holed, unread := halves(w.lacking)
+		flags[k] = byte(inGaps | inTails<<1 | holed<<2 | unread<<3 | w.dark<<4 | min(w.doubt, 1)<<5)
 	}
-	return t, room[:covered]
-}
-
-// boundBefore adds up one word of the bounds that pieces have before a slot.
-func boundBefore(pieces []piece, slot int, classOf []uint8, classes []class, word int) (sum int64) {
-	for _, p := range pieces {
-		b := &classes[classOf[p.rank()]][weights[p.kind()].doubt&3]
-		sum += b[word] * int64(max(min(slot, p.to())-p.from(), 0))
-	}
-	return sum
-}
+	return flags
+}()
 
 // addAtMany adds the pieces of an hour that has several edges.
 func (a *adder) addAtMany(r *record, s *stop, classes []class) {

@@ -24,16 +24,16 @@ func (c *curve) Period() int64 { return c.period }
 // steps has, for each slot of a day, by how much some sums of doubts differ from the slot before. They are 0 between uses.
 type steps struct {
 	observed, lower, upper, unboundedDown, unboundedTop []float64
-	// bounds is room for the step of each class and doubt.
-	bounds [256][4]float64
+	// bounds is room for the step of each class and kind.
+	bounds [256][16]float64
 }
 
 var idleSteps = sync.Pool{New: func() any { return new(steps) }}
 
 // stepsIn returns some steps, which it makes long enough for so many slots.
 func stepsIn(list *[]float64, slots int) []float64 {
-	if len(*list) <= slots {
-		*list = make([]float64, slots+1)
+	if len(*list) < slots+1<<slotBits {
+		*list = make([]float64, slots+1<<slotBits)
 	}
 	return *list
 }
@@ -51,10 +51,8 @@ func (c *curve) AddTo(to level.Slots) {
 		if r == nil {
 			continue
 		}
-		if i+c.days < len(c.records) {
-			vector.PrefetchAt(c.records[i+c.days])
-		}
-		c.addLevels(to.Sure(), r, from, n)
+		vector.PrefetchAt(c.at(c.after(c.after(i))))
+		c.addLevels(to.Sure(), r, c.at(c.after(i)), from, n)
 		size += r.size * r.in(c.scale)
 		for k, any := range c.addDoubts(s, r, from, n) {
 			has[k] = has[k] || any
@@ -76,13 +74,32 @@ func (c *curve) AddTo(to level.Slots) {
 	idleSteps.Put(s)
 }
 
-// addLevels adds the sure levels of a record in n slots of its day.
-func (c *curve) addLevels(to *vector.Sums, r *record, from, n int) {
+// after returns the index of the record that is read after another: the next sheaf's, or else that of the next day.
+func (c *curve) after(i int) int {
+	if i+c.days < len(c.records) {
+		return i + c.days
+	}
+	return i%c.days + 1
+}
+
+func (c *curve) at(i int) *record {
+	if i >= len(c.records) {
+		return nil
+	}
+	return c.records[i]
+}
+
+// addLevels adds the sure levels of a record in n slots of its day. Meanwhile it asks memory for the next, which may be nil.
+func (c *curve) addLevels(to *vector.Sums, r, next *record, from, n int) {
 	hourSlots, unit := c.hourSlots(), float64(int64(1)<<r.shift)
 	by, ok := to.Room(r.size*unit, r.places)
 	for h := from / hourSlots; h*hourSlots < from+n; h++ {
 		head, codes, at := &r.hours[h], r.codesOf(h), h*hourSlots-from
 		i, j := max(at, 0), min(at+hourSlots, n)
+		if next != nil {
+			vector.Prefetch(next.codesOf(h))
+			vector.Prefetch(next.piecesOf(h))
+		}
 		switch base := float64(head.least) * unit * by; {
 		case ok && head.width == 0:
 			vector.Raise(to.Units[i:j], base)
@@ -117,20 +134,37 @@ func (c *curve) addDoubts(s *steps, r *record, from, n int) (has [5]bool) {
 			continue
 		}
 		for i := range r.classes {
+			var byDoubt [len(class{})]float64
 			for doubt, b := range &r.classes[i] {
 				below, above := halves(b[noBound])
-				bounds[i][doubt] = [...]float64{1: float64(b[lowerBound]) * each, float64(b[upperBound]) * each, float64(below), float64(above)}[k]
+				byDoubt[doubt] = [...]float64{1: float64(b[lowerBound]) * each, float64(b[upperBound]) * each, float64(below), float64(above)}[k]
+			}
+			for kind := range weights {
+				bounds[i][kind] = byDoubt[weights[kind].doubt&3]
 			}
 		}
 		list := stepsIn(list, n)
 		for h := first; h < end; h++ {
 			at := h*hourSlots - from
+			if at >= 0 && at+hourSlots <= n {
+				stepPieces((*[1 << slotBits]float64)(list[at:]), r.piecesOf(h), r.classOf, bounds)
+				continue
+			}
 			for _, p := range r.piecesOf(h) {
-				step := bounds[r.classOf[p.rank()]][weights[p.kind()].doubt&3]
+				step := bounds[r.classOf[p.rank()]][p.kind()]
 				list[min(max(at+p.from(), 0), n)] += step
 				list[min(max(at+p.to(), 0), n)] -= step
 			}
 		}
 	}
 	return has
+}
+
+// stepPieces adds the steps of an hour's pieces to those from its beginning on.
+func stepPieces(list *[1 << slotBits]float64, pieces []piece, classOf []uint8, bounds *[256][16]float64) {
+	for _, p := range pieces {
+		step := bounds[classOf[p.rank()]][p.kind()]
+		list[p.from()] += step
+		list[p.to()] -= step
+	}
 }

@@ -314,7 +314,7 @@ func (m *maker) castOf(lanes Lanes, limits []model.Limits, neighbour *record) *c
 		return nil
 	}
 	for rank, lane := range c.laneOf {
-		c.widen(rank, m.own[lane].phases)
+		c.widen(rank, m.own[lane].phases.padded())
 	}
 	return c
 }

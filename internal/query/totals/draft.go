@@ -59,7 +59,7 @@ func (d *draft) finish(r, earlier *record) {
 		from[h+1] = len(d.codes)
 		r.hours[h+1].codes = r.hours[h].codes + uint32(int(r.hours[h].width)*d.hourSlots)
 	}
-	r.pieces, r.held = make([]piece, 0, pieces), make([]heldLevel, 0, held)
+	r.pieces, r.held = make([]piece, 0, pieces+vector.Block), make([]heldLevel, 0, held)
 	r.codes = make([]byte, 0, int(r.hours[dayHours].codes)+vector.Overread)
 	for h, open := range d.open {
 		next := &r.hours[h+1]

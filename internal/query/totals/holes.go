@@ -11,13 +11,19 @@ import (
 
 // addSparse adds the gaps of a plain lane that are not full to a row and to the lane's counts.
 func (w *Worker) addSparse(row *model.LevelRow, lane int) {
-	s := view.Level(&w.holed.roster.sources[lane])
-	w.holes = w.holed.facts(lane).Holes(w.holes[:0], row.Span)
-	for i := range w.holes {
-		h := &w.holes[i]
-		if !h.IsTail() && !h.Full(s.Period) {
-			row.AddMissing(&s, h, 1)
-			w.counts[lane].Add(h.Counts(s.Period, row.Span))
+	s, counted := view.Level(&w.holed.roster.sources[lane]), int64(0)
+	for _, r := range w.state.records {
+		if r == nil || !r.sparse.Has(lane) {
+			continue
+		}
+		w.holes = w.holed.facts(lane).Holes(w.holes[:0], r.day().Intersect(row.Span))
+		for i := range w.holes {
+			h := &w.holes[i]
+			if !h.IsTail() && !h.Full(s.Period) && h.To > counted {
+				row.AddMissing(&s, h, 1)
+				w.counts[lane].Add(h.Counts(s.Period, row.Span))
+				counted = h.To
+			}
 		}
 	}
 }

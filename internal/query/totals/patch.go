@@ -81,7 +81,7 @@ func (m *maker) patchLane(r, old *record, lane int, window model.Span) (ok bool,
 			r.cast = new(*old.cast)
 			r.earliest, r.latest = slices.Clone(old.earliest), slices.Clone(old.latest)
 		}
-		r.widen(rank, own.phases)
+		r.widen(rank, own.phases.padded())
 	}
 	hourSlots := m.draft.hourSlots
 	first, end := int((window.From-r.midnight)/m.period), int((window.To-r.midnight)/m.period)

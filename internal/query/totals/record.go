@@ -54,6 +54,9 @@ type cast struct {
 	classes []class
 	// A lane's readings lie so far into their rows, by rank. Both lists are padded to whole vectors.
 	earliest, latest []int32
+	// simple tells that a lane in any doubt adds only its upperOf to the bounds, besides infinities that all lanes have alike.
+	simple  bool
+	upperOf []int32 // by rank; empty unless the cast is simple and has any
 	// limitSize adds up each lane's largest finite limit. The others tell which bounds any doubt can have.
 	limitSize                   float64
 	hasLower, hasUpper          bool
@@ -128,7 +131,7 @@ type tallies struct {
 	dark    pair // for which no stored reading stands, and all slots
 }
 
-// piece is some slots of an hour in which a lane has no reading in a row, or no sure level.
+// piece is some slots of an hour in which a lane has no reading in a row, or no sure level. [vector.SumPieces] knows its bits.
 type piece uint32
 
 const slotBits = 10
@@ -278,7 +281,7 @@ func sumCodes(codes []byte, width uint8, i, j int) (sum int64) {
 func (r *record) bytes() int64 {
 	const sharing = 4
 	lists := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts)
-	return int64(int(unsafe.Sizeof(*r)) + lists + (10*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
+	return int64(int(unsafe.Sizeof(*r)) + lists + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
 }
 
 // newCast returns that of some lanes, or else those whose limits are no whole numbers of units.
@@ -295,6 +298,12 @@ func newCast(lanes tile.Set, s scale, limits []model.Limits) (_ *cast, unfit til
 			unfit.Flip(lane)
 		}
 		c.laneOf, c.classOf = append(c.laneOf, uint8(lane)), append(c.classOf, uint8(at))
+	}
+	c.simple = !slices.ContainsFunc(c.classes, func(k class) bool {
+		return k[certain] != k[optional] || k[certain][lowerBound] != 0 || k[certain][upperBound] > math.MaxInt32 || k[certain][noBound] != c.classes[0][certain][noBound]
+	})
+	for i := 0; i < len(c.classOf) && c.simple && c.hasUpper; i++ {
+		c.upperOf = append(c.upperOf, int32(c.classes[c.classOf[i]][certain][upperBound]))
 	}
 	padded := (len(c.laneOf) + vector.Block - 1) &^ (vector.Block - 1)
 	c.earliest, c.latest = slices.Repeat([]int32{noPhase}, padded), slices.Repeat([]int32{noPhase}, padded)
@@ -352,7 +361,16 @@ type phases struct{ earliest, latest int32 }
 
 var noPhases = phases{noPhase, -1}
 
-func (p *phases) none() bool { return p.latest < 0 }
+func (p phases) none() bool { return p.latest < 0 }
+
+// padded leaves a little room if the readings jitter, since those of the next day may stray further.
+func (p phases) padded() phases {
+	if p.latest <= p.earliest {
+		return p
+	}
+	room := min((p.latest-p.earliest)/16, 16) + 1
+	return phases{max(p.earliest-room, 0), p.latest + room}
+}
 
 func (p *phases) add(earliest, latest int32) {
 	p.earliest, p.latest = min(p.earliest, earliest), max(p.latest, latest)

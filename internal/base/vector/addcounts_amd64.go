@@ -1,4 +1,0 @@
-package vector
-
-//go:noescape
-func addCountsKernel(dst *int32, counts *uint16, n int)

@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package vector
-
-func addCountsKernel(*int32, *uint16, int) { panic("no kernel") }
