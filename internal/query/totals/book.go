@@ -156,10 +156,11 @@ func (b *book) reset() {
 
 // state is the records of some lanes in consecutive days, all of one state of the facts.
 type state struct {
-	// records is nil for a day in which none of the lanes is alive.
-	records []*record
-	broken  Lanes
-	version uint64
+	// reached has the days of a question, after the day before if a hold reaches into that, and records has only the first.
+	// A record is nil if none of the lanes is alive in its day.
+	reached, records []*record
+	broken           Lanes
+	version          uint64
 }
 
 // errUnserved says that the question must be answered from the readings.
@@ -173,8 +174,11 @@ func (b *book) read(ctx context.Context, st *state, m *maker, shard view.Shard, 
 	// Writes may spoil records as quickly as they are derived.
 	for range mostDays/derivedTogether + 4 {
 		complete, err := b.readSome(st, m, shard, s, q)
-		if complete || err != nil {
+		if err != nil {
 			return err
+		} else if complete {
+			st.records = st.reached[len(st.reached)-int(q.Whole(model.Day).Length()/model.Day):]
+			return nil
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -196,7 +200,7 @@ func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Ques
 	}
 	defer m.close()
 	m.changes, m.unfit = m.changes[:0], Lanes{}
-	days, now := q.Whole(model.Day), b.keeper.now()
+	days, now := s.Roster.reached(q.Span), b.keeper.now()
 	if s.Roster != b.roster {
 		err = b.adopt(m, shard, s.Roster)
 	}
@@ -234,7 +238,7 @@ func (b *book) noteFilled(days model.Span) {
 
 // look gives a state the records that the book has, and returns how many it lacks.
 func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking int) {
-	st.records = st.records[:0]
+	st.reached = st.reached[:0]
 	for midnight := days.From; midnight < days.To; midnight += model.Day {
 		var r *record
 		alive := both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
@@ -246,7 +250,7 @@ func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking
 				vector.PrefetchAt(&r.lists)
 			}
 		}
-		st.records = append(st.records, r)
+		st.reached = append(st.reached, r)
 	}
 	return lacking
 }
@@ -254,12 +258,12 @@ func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking
 // derive makes the first records that a state lacks, from the maker's snapshot.
 func (b *book) derive(st *state, m *maker, lanes Lanes, days model.Span, declared *inventory.Snapshot) error {
 	var neighbour *record
-	for i, left := 0, derivedTogether; i < len(st.records) && left > 0; i++ {
+	for i, left := 0, derivedTogether; i < len(st.reached) && left > 0; i++ {
 		midnight := days.From + int64(i)*model.Day
 		alive := both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
-		if st.records[i] == nil && !isEmpty(alive) {
-			if neighbour == nil && i+1 < len(st.records) {
-				neighbour = st.records[i+1]
+		if st.reached[i] == nil && !isEmpty(alive) {
+			if neighbour == nil && i+1 < len(st.reached) {
+				neighbour = st.reached[i+1]
 			}
 			r, err := m.derive(alive, midnight, b.limits, neighbour, declared)
 			if err != nil {
@@ -270,9 +274,9 @@ func (b *book) derive(st *state, m *maker, lanes Lanes, days model.Span, declare
 			}
 			b.set(b.find(midnight, alive, b.keeper.now()), r)
 			b.keeper.derived.Add(1)
-			st.records[i], left = r, left-1
+			st.reached[i], left = r, left-1
 		}
-		neighbour = st.records[i]
+		neighbour = st.reached[i]
 	}
 	return nil
 }

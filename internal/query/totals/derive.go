@@ -108,23 +108,24 @@ func (m *maker) derive(lanes Lanes, midnight int64, limits []model.Limits, neigh
 	if r.cast == nil || !m.fillDraft(r.cast) {
 		return nil, nil
 	}
-	m.draft.finish(r, nil)
+	m.draft.finish(r, nil, !isEmpty(m.roster.intricate))
 	return r, nil
 }
 
 // trace gives the tracer a lane, whose readings have been gathered, for a record. It fails if the lane is unfit.
 func (m *maker) trace(r *record, lane, rank int) (ok bool) {
+	ok, m.sparse = true, false
 	if m.roster.intricate.Has(lane) {
 		s := view.Level(&m.roster.sources[lane])
 		s.Blind = r.blind.Has(lane)
-		return m.traceIntricate(rank, m.facts(lane), &s, &m.own[lane]) && m.levels.Plain()
+		ok = m.traceIntricate(rank, m.facts(lane), &s, &m.own[lane])
+	} else {
+		m.tracePlain(rank, m.facts(lane), &m.own[lane])
 	}
-	m.sparse = false
-	m.tracePlain(rank, m.facts(lane), &m.own[lane])
 	if m.sparse {
 		include(&r.sparse, lane)
 	}
-	return m.levels.Plain()
+	return ok && m.levels.Plain()
 }
 
 // gather reads what some lanes have in the tracer's day, and within a hold before it.

@@ -17,8 +17,9 @@ type draft struct {
 	pieces    [dayHours][]piece
 	held      [dayHours][]heldLevel
 
-	codes  []byte
-	narrow []int32
+	codes    []byte
+	narrow   []int32
+	silences []silence[uint16]
 }
 
 func (d *draft) reset(p pace) {
@@ -41,7 +42,8 @@ func (d *draft) load(r *record, h int) {
 }
 
 // finish gives a record, which has its cast, the open hours of the draft and the other hours of an earlier record.
-func (d *draft) finish(r, earlier *record) {
+// Intricate tells whether any of its lanes may be.
+func (d *draft) finish(r, earlier *record, intricate bool) {
 	var pieces, held int
 	var from [dayHours + 1]int
 	d.codes, r.counts = d.codes[:0], make([]uint16, dayCounts*len(r.earliest))
@@ -73,6 +75,9 @@ func (d *draft) finish(r, earlier *record) {
 			next.before.addTimes(&earlier.hours[h].before, -1)
 		}
 		next.pieces, next.held = uint32(len(r.pieces)), uint32(len(r.held))
+	}
+	if intricate {
+		d.listSilences(r)
 	}
 }
 

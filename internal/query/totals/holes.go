@@ -6,8 +6,8 @@ import (
 )
 
 // What a hole may hide does not always add up slot by slot. A gap may have fewer readings than slots, a hold lets a hole
-// count in later buckets too, and an interval or a retraction ties the holes of a source together. Those holes are taken
-// from the timelines.
+// count in later buckets too, and an interval or a retraction ties the holes of a source together. Unless they are
+// silences (silences.go), those holes are taken from the timelines.
 
 // addSparse adds the gaps of a plain lane that are not full to a row and to the lane's counts.
 func (w *Worker) addSparse(row *model.LevelRow, lane int) {

@@ -133,7 +133,7 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 		return 0, false
 	}
 	k.sweepAfter(sweepEvery, 0)
-	filled := b.filled.Load()
+	span, filled := s.Roster.reached(span), b.filled.Load()
 	if s.Lanes == s.Roster.fit && filled != nil && filled.Intersect(span) == span {
 		return 0, true
 	}

@@ -56,7 +56,7 @@ func (m *maker) patch(old *record, changes []view.Change) (*record, error) {
 			return nil, err
 		}
 	}
-	m.draft.finish(r, old)
+	m.draft.finish(r, old, !isEmpty(m.roster.intricate))
 	return r, nil
 }
 

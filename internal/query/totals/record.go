@@ -3,6 +3,7 @@ package totals
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -29,11 +30,14 @@ type lists struct {
 	codes  []byte      // likewise: each slot's sure level, less the least of its hour
 	// counts has each of the dayCounts for each rank, as one row after another.
 	counts []uint16
+	// silences has the time that intricate lanes have in holes, rank by rank, and firstSilence where those of each rank begin.
+	silences     []silence[uint16]
+	firstSilence []uint32
 
 	midnight int64
 	// size is no less than the level, or what the doubts add to it, in any slot.
 	size float64
-	// sparse has the lanes whose pieces may leave a gap uncounted, and blind those that were [model.LevelSource.Blind].
+	// sparse has the lanes with holes that neither pieces nor silences may count, and blind those that were [model.LevelSource.Blind].
 	sparse, blind tile.Set
 }
 
@@ -280,7 +284,7 @@ func sumCodes(codes []byte, width uint8, i, j int) (sum int64) {
 // bytes returns the record's memory. It counts the cast as if a few records shared it.
 func (r *record) bytes() int64 {
 	const sharing = 4
-	lists := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts)
+	lists := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts) + 4*(cap(r.silences)+cap(r.firstSilence))
 	return int64(int(unsafe.Sizeof(*r)) + lists + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
 }
 
@@ -335,9 +339,11 @@ func (c *cast) setClass(k *class, limits model.Limits) (fits bool) {
 }
 
 // rankOf returns that of one of the lanes.
-func (c *cast) rankOf(lane int) int {
-	rank, _ := slices.BinarySearch(c.laneOf, uint8(lane))
-	return rank
+func (c *cast) rankOf(lane int) (rank int) {
+	for _, word := range c.lanes[:lane/64] {
+		rank += bits.OnesCount64(word)
+	}
+	return rank + bits.OnesCount64(c.lanes[lane/64]&(1<<(lane%64)-1))
 }
 
 // covers tells whether a rank's phases include some.

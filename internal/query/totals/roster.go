@@ -20,6 +20,7 @@ type Roster struct {
 	laneOf   []uint8          // of each of those
 	sources  []catalog.Source // by lane
 	machines []uint32         // by lane
+	until    []int64          // likewise; see [model.LevelSource]
 	lives    []life
 
 	pace
@@ -27,6 +28,8 @@ type Roster struct {
 	// fit has the lanes that records may have. The counts of the intricate ones do not add up slot by slot, and the carried
 	// ones may be blind.
 	all, fit, intricate, carried Lanes
+	// unusual has the intricate lanes whose holes are always counted from their timelines.
+	unusual Lanes
 	// unfit has those whose facts have been found not to suit a record.
 	unfit Lanes
 }
@@ -70,9 +73,15 @@ func newRoster(b *book, declared []catalog.Source, revision uint64, horizon int6
 	for lane := range r.sources {
 		s := &r.sources[lane]
 		include(&r.all, lane)
-		r.machines = append(r.machines, s.ID.Machine())
+		r.machines, r.until = append(r.machines, s.ID.Machine()), append(r.until, view.Level(s).Until)
 		if r.period != 0 && paceOf(s.Stream) == r.pace && !unfit.Has(lane) {
 			r.enrol(lane, s)
+		}
+	}
+	for lane := range r.intricate.All {
+		s := &r.sources[lane]
+		if s.Reach() == 0 || s.Reach() != r.reach || len(s.Amendments().Retracted) > 0 {
+			include(&r.unusual, lane)
 		}
 	}
 	return r
@@ -98,6 +107,11 @@ func (r *Roster) enrol(lane int, s *catalog.Source) {
 // describes tells whether the roster was made of some sources, which a catalog never changes.
 func (r *Roster) describes(declared []catalog.Source, horizon int64) bool {
 	return len(declared) == len(r.declared) && &declared[0] == &r.declared[0] && horizon == r.horizon
+}
+
+// reached returns the whole days whose holes count in a span.
+func (r *Roster) reached(span model.Span) model.Span {
+	return model.Span{From: span.From - r.reach, To: span.To}.Whole(model.Day)
 }
 
 // aliveIn returns the lanes that may have a level in a span.

@@ -27,7 +27,7 @@ type tracer struct {
 	levels vector.Sums
 	pieces [dayHours][]piece
 	held   [dayHours][]heldValue
-	// sparse tells that a lane has had a gap that its pieces leave uncounted.
+	// sparse tells that a lane has had a hole that neither its pieces nor its silences count.
 	sparse bool
 
 	holes     []model.Hole
@@ -168,6 +168,9 @@ func (t *tracer) traceIntricate(rank int, f *view.Facts, s *model.LevelSource, o
 
 	chains := inOrder(own.chains)
 	t.holes = f.Holes(t.holes[:0], model.Span{From: max(t.window.From-s.Reach(), 0), To: t.window.To})
+	for i, h := range t.holes {
+		t.sparse = t.sparse || !h.IsTail() || i > 0 && t.holes[i-1].To == h.From
+	}
 	t.stretches = f.Between(t.stretches[:0], s, chains, t.holes, t.window)
 	at, holes := t.window.From, t.holes
 	offUntil := func(end int64) {

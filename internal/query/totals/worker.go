@@ -29,6 +29,13 @@ type Worker struct {
 	records []*record
 	lives   []sharedLife
 
+	// The lanes of the open sheaf whose pieces do not count all their holes: the plain ones with sparse gaps, the intricate
+	// ones that are counted from their timelines, and the others. SilencesOf has the place of each of the last among the silences.
+	sparse, intricate, silent Lanes
+	silences                  []silence[int32]
+	silencesOf                [tile.MaxColumns]silence[int32]
+	windows                   windows
+
 	holes []model.Hole
 	edges []int64
 	table tile.Table
@@ -108,11 +115,13 @@ func (w *Worker) Open(ctx context.Context, shard view.Shard, s *Sheaf, q *Questi
 		}
 		return false, err
 	}
-	sparse, intricate := w.uncounted(q)
-	for lane := range sparse.All {
+	for lane := range w.silent.All {
+		w.addSilences(&share.LevelRow, lane)
+	}
+	for lane := range w.sparse.All {
 		w.addSparse(&share.LevelRow, lane)
 	}
-	for lane := range intricate.All {
+	for lane := range w.intricate.All {
 		w.addIntricate(&share.LevelRow, lane, blind.Has(lane))
 	}
 	w.addLives(share)
@@ -125,14 +134,19 @@ var errOvertaken = errors.New("a write has overtaken the running totals")
 // read takes the records of the open sheaf, counts its lanes, and opens those whose holes are needed. It returns the blind ones.
 func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayList func(holes int64) bool) (blind Lanes, _ error) {
 	w.holed.close()
+	w.state.records = nil
 	roster, lanes := w.sheaf.Roster, w.sheaf.Lanes
 	err := roster.book.read(ctx, &w.state, &w.maker, shard, w.sheaf, q)
 	if err != nil {
 		return blind, err
 	}
-	needed := Either(w.uncounted(q))
+	w.findUncounted(q)
 	if q.Reports {
 		w.count(roster.pace, lanes, w.state.records, q.Span)
+	}
+	w.countSilences(w.silent, q)
+	needed := Either(w.sparse, w.intricate)
+	if q.Reports {
 		needed = Either(needed, w.listed(mayList))
 	}
 	if isEmpty(needed) {
@@ -152,19 +166,21 @@ func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayLis
 	return blind, nil
 }
 
-// uncounted returns the lanes of the open sheaf whose pieces do not count all their holes.
-func (w *Worker) uncounted(q *Question) (sparse, intricate Lanes) {
-	for _, r := range w.state.records {
+// findUncounted sorts out the lanes of the open sheaf whose pieces do not count all their holes.
+func (w *Worker) findUncounted(q *Question) {
+	roster := w.sheaf.Roster
+	var sparse, blind Lanes
+	for _, r := range w.state.reached {
 		if r != nil {
-			sparse = Either(sparse, r.sparse)
+			sparse, blind = Either(sparse, r.sparse), Either(blind, r.blind)
 		}
 	}
-	roster := w.sheaf.Roster
-	intricate = both(w.sheaf.Lanes, roster.intricate)
+	intricate := both(w.sheaf.Lanes, roster.intricate)
 	if !isEmpty(intricate) {
 		intricate = both(intricate, roster.aliveIn(q.Whole(roster.period)))
 	}
-	return sparse, intricate
+	unusual := Either(Either(sparse, roster.unusual), Either(without(blind, roster.carried), roster.mayBeBlind(intricate, q.Span)))
+	w.sparse, w.intricate, w.silent = without(sparse, roster.intricate), both(intricate, unusual), without(intricate, unusual)
 }
 
 // listed returns the lanes whose pieces count any hole, if those are to be listed.
@@ -255,8 +271,8 @@ func (w *Worker) Holes(lane int, span model.Span) []model.Hole {
 // Close ends the use of the open sheaf.
 func (w *Worker) Close() {
 	w.holed.close()
-	clear(w.state.records)
-	w.sheaf, w.state.records = nil, w.state.records[:0]
+	clear(w.state.reached)
+	w.sheaf, w.state.reached, w.state.records = nil, w.state.reached[:0], nil
 }
 
 // Flush adds to a share all the sheaves that have been opened for it. With finish, they are all the sources of the share, and
