@@ -13,9 +13,9 @@ type Follower = store.Follower
 // Change is some time in which the facts of a source have changed.
 type Change = store.Change
 
-// Follow returns a follower of some sources, which are kept at some time. It must be stopped.
-func Follow(shard Shard, sources []catalog.Source, kept int64) (*Follower, error) {
-	r, err := shard.Read(nil, model.Span{From: kept, To: kept})
+// Follow returns a follower of some sources. It must be stopped.
+func Follow(shard Shard, sources []catalog.Source) (*Follower, error) {
+	r, err := shard.Read(nil, model.Span{From: model.MaxTime, To: model.MaxTime})
 	if err != nil {
 		return nil, err
 	}

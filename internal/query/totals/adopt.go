@@ -15,7 +15,7 @@ func (b *book) adopt(m *maker, shard view.Shard, next *Roster) error {
 	old := b.roster
 	b.roster, b.redeclared = next, true
 	if old == nil || len(next.sources) > len(old.sources) {
-		follower, err := view.Follow(shard, next.sources, b.kept(model.Span{From: model.MaxTime}).From)
+		follower, err := view.Follow(shard, next.sources)
 		if err != nil {
 			return err
 		}
@@ -47,8 +47,8 @@ func (b *book) adopt(m *maker, shard view.Shard, next *Roster) error {
 
 // forgetEnds forgets the days that a lane's new start or end may alter. Those reach through the hole that either cuts.
 func (b *book) forgetEnds(r *view.Reader, shard view.Shard, lane int, was, is *catalog.Source) error {
-	kept := b.kept(model.Span{From: model.MaxTime})
-	if kept.Empty() {
+	kept := b.kept(model.Span{})
+	if b.recorded.Empty() {
 		return nil
 	}
 	start, end := max(was.Start, is.Start, kept.From), min(was.End, is.End, kept.To)

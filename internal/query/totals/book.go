@@ -30,8 +30,8 @@ type book struct {
 	version uint64
 	days    [mostDays][]entry // by the remainder of the day's number
 	entries int
-	// first and last are no later and no earlier than the midnights of the entries.
-	first, last int64
+	// recorded covers the days of the records.
+	recorded model.Span
 	// limits has those of each lane that still hold, and broken the lanes that have broken one.
 	limits []model.Limits
 	broken Lanes
@@ -47,7 +47,8 @@ type entry struct {
 	lanes Lanes
 	day   int64 // its midnight
 	*record
-	asked int
+	asked int32
+	part  bool // of the lanes that are alive
 	used  int64
 }
 
@@ -86,24 +87,22 @@ func (b *book) find(midnight int64, lanes Lanes, now int64) *entry {
 	if e != nil {
 		return e
 	}
-	if b.entries == 0 {
-		b.first, b.last = midnight, midnight
-	}
 	*entries = append(*entries, entry{lanes: lanes, day: midnight, used: now})
-	b.entries, b.first, b.last = b.entries+1, min(b.first, midnight), max(b.last, midnight)
+	b.entries++
 	b.keeper.bytes.Add(entryBytes)
 	return &(*entries)[len(*entries)-1]
 }
 
-// each yields the entries of the days that a span touches.
+// each yields the entries that have a record in the days that a span touches.
 func (b *book) each(span model.Span) iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
-		span = span.Intersect(model.Span{From: b.first, To: b.last + model.Day})
+		span = span.Intersect(b.recorded)
 		from := model.Floor(span.From, model.Day)
 		for midnight := from; midnight < min(span.To, from+mostDays*model.Day) && !span.Empty(); midnight += model.Day {
 			entries := *b.entriesOf(midnight)
 			for i := range entries {
-				if entries[i].day >= from && entries[i].day < span.To && !yield(&entries[i]) {
+				e := &entries[i]
+				if e.record != nil && e.day >= from && e.day < span.To && !yield(e) {
 					return
 				}
 			}
@@ -114,20 +113,48 @@ func (b *book) each(span model.Span) iter.Seq[*entry] {
 func (b *book) set(e *entry, r *record) {
 	before := e.bytes()
 	e.record = r
-	b.keeper.bytes.Add(e.bytes() - before)
+	b.account(e, e.bytes()-before)
+	if r != nil {
+		b.recorded = hull(b.recorded, r.day())
+	}
+}
+
+// hull returns the shortest span that covers two, of which either may be empty.
+func hull(a, b model.Span) model.Span {
+	if a.Empty() {
+		return b
+	} else if b.Empty() {
+		return a
+	}
+	return model.Span{From: min(a.From, b.From), To: max(a.To, b.To)}
+}
+
+// makePart counts a new entry as that of a part.
+func (b *book) makePart(e *entry) {
+	e.part = true
+	b.keeper.partBytes.Add(e.bytes())
+}
+
+func (b *book) account(e *entry, bytes int64) {
+	b.keeper.bytes.Add(bytes)
+	if e.part {
+		b.keeper.partBytes.Add(bytes)
+	}
 }
 
 // remove deletes the entries for which gone is true.
 func (b *book) remove(gone func(e *entry) bool) {
-	b.first, b.last = model.MaxTime, 0
+	b.recorded = model.Span{}
 	for i := range b.days {
 		b.days[i] = slices.DeleteFunc(b.days[i], func(e entry) bool {
 			if !gone(&e) {
-				b.first, b.last = min(b.first, e.day), max(b.last, e.day)
+				if e.record != nil {
+					b.recorded = hull(b.recorded, e.record.day())
+				}
 				return false
 			}
 			b.entries--
-			b.keeper.bytes.Add(-e.bytes())
+			b.account(&e, -e.bytes())
 			b.filled.Store(nil)
 			return true
 		})
@@ -229,7 +256,7 @@ func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Ques
 func (b *book) noteFilled(days model.Span) {
 	known := b.filled.Load()
 	if known != nil && known.From <= days.To && days.From <= known.To {
-		days = model.Span{From: min(days.From, known.From), To: max(days.To, known.To)}
+		days = hull(days, *known)
 	}
 	if known == nil || days.Length() > known.Length() {
 		b.filled.Store(new(days))
@@ -295,9 +322,7 @@ func (b *book) exclude(unfit Lanes) {
 
 // kept returns the days from the first record to the last, with those of a span.
 func (b *book) kept(span model.Span) model.Span {
-	if b.entries > 0 {
-		span = model.Span{From: min(span.From, b.first), To: max(span.To, b.last+model.Day)}
-	}
+	span = hull(span, b.recorded)
 	return model.Span{From: max(span.From-b.roster.reach, b.roster.horizon), To: span.To}
 }
 
@@ -356,16 +381,13 @@ func (b *book) checkLimits(m *maker) {
 
 // patch gives all records the maker's changes.
 func (b *book) patch(m *maker) error {
-	hull := model.Span{From: model.Forever}
+	var touched model.Span
 	for i := range m.changes {
 		c := &m.changes[i]
 		c.Span = m.touched(*c)
-		hull = model.Span{From: min(hull.From, c.From), To: max(hull.To, c.To)}
+		touched = hull(touched, c.Span)
 	}
-	for e := range b.each(hull) {
-		if e.record == nil {
-			continue
-		}
+	for e := range b.each(touched) {
 		r, err := m.patch(e.record, m.changes)
 		if err != nil {
 			return err

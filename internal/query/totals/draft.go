@@ -19,7 +19,7 @@ type draft struct {
 
 	codes    []byte
 	narrow   []int32
-	silences []silence[uint16]
+	silences []silence
 }
 
 func (d *draft) reset(p pace) {

@@ -42,7 +42,8 @@ type Keeper struct {
 	began time.Time
 	books sync.Map // of *book, by bookKey
 
-	bytes, derived, patched atomic.Int64
+	// partBytes is those of the bytes that parts of slices take.
+	bytes, partBytes, derived, patched atomic.Int64
 	// swept is when idle records were last looked for.
 	swept atomic.Int64
 }
@@ -75,10 +76,12 @@ func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot
 	}
 	found, ok := k.books.Load(key)
 	if !ok {
-		if !k.hasRoom(0) {
+		if !k.hasRoom(0, true) {
 			return nil
 		}
-		found, _ = k.books.LoadOrStore(key, &book{keeper: k})
+		b := &book{keeper: k}
+		b.used.Store(k.now())
+		found, _ = k.books.LoadOrStore(key, b)
 	}
 	b, horizon := found.(*book), declared.HorizonOf(metric)
 	for {
@@ -117,9 +120,9 @@ type Sheaf struct {
 // Size returns the number of lanes.
 func (s *Sheaf) Size() int { return count(s.Lanes) }
 
-// A record of a part of a slice must be derived from its readings, so it is made only once it has been asked for so often.
-// Longer ranges would take much memory, and are seldom asked again.
-const askedForParts, longestForParts = 3, 2 * model.Day
+// A record of a part of a slice is derived from readings, which takes as long as several questions about it. So it is made only
+// once it has been asked for so often. Parts may take this share of the memory, and give way to whole slices.
+const askedForParts, shareOfParts = 6, 4
 
 // Admit notes that a question wants a sheaf in a span, and tells whether totals should serve it. It returns how many
 // records must be derived first.
@@ -128,38 +131,51 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 	if b.used.Load() != now {
 		b.used.Store(now)
 	}
-	whole := k.Audit || isEmpty(without(both(s.Roster.fit, s.Roster.aliveIn(span)), s.Lanes))
-	if count(s.Lanes) < fewestLanes && !k.Audit || isEmpty(s.Lanes) || !whole && span.Length() > longestForParts {
+	if count(s.Lanes) < fewestLanes && !k.Audit || isEmpty(s.Lanes) {
 		return 0, false
 	}
-	k.sweepAfter(sweepEvery, 0)
+	k.sweepAfter(sweepEvery, 0, false)
 	span, filled := s.Roster.reached(span), b.filled.Load()
 	if s.Lanes == s.Roster.fit && filled != nil && filled.Intersect(span) == span {
 		return 0, true
 	}
+	whole := k.Audit || isEmpty(without(both(s.Roster.fit, s.Roster.aliveIn(span)), s.Lanes))
+	if !whole && span.Length() > longestForParts {
+		return 0, false
+	}
 	if !b.mu.TryLock() { // another question is deriving or patching
 		return 0, whole
 	}
-	ok, room := !b.closed, k.bytes.Load() < k.Memory
-	for midnight := model.Floor(span.From, model.Day); midnight < span.To && !b.closed; midnight += model.Day {
+	lacking, ok = b.demand(s, span, whole, now)
+	b.mu.Unlock()
+	return lacking, ok && (lacking == 0 || k.hasRoom(int64(lacking)*s.Roster.recordBytes(), whole))
+}
+
+// longestForParts is the longest range for which a part gets records. Longer ones would take all the memory.
+const longestForParts = 9 * model.Day
+
+// demand counts that the lacking records of a sheaf have been asked for. It returns their number, and whether all are due.
+func (b *book) demand(s Sheaf, days model.Span, whole bool, now int64) (lacking int, due bool) {
+	due = !b.closed
+	for midnight := days.From; midnight < days.To && !b.closed; midnight += model.Day {
 		alive := both(s.Lanes, s.Roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
 		if isEmpty(alive) {
 			continue
 		}
 		e := b.lookUp(midnight, alive, now)
-		if e == nil && !whole && room {
+		if e == nil && !whole && b.keeper.fits(entryBytes, false) {
 			e = b.find(midnight, alive, now)
+			b.makePart(e)
 		}
 		if e == nil || e.record == nil {
 			lacking++
-			ok = (whole || e != nil && e.ask() >= askedForParts) && ok
+			due = (whole || e != nil && e.ask() >= askedForParts) && due
 		}
 	}
-	b.mu.Unlock()
-	return lacking, ok && (lacking == 0 || k.hasRoom(int64(lacking)*s.Roster.recordBytes()))
+	return lacking, due
 }
 
-func (e *entry) ask() int {
+func (e *entry) ask() int32 {
 	e.asked++
 	return e.asked
 }
@@ -171,48 +187,70 @@ func (r *Roster) recordBytes() int64 { return 4096 + 2*model.Day/r.period }
 // used for displacedAfter. Younger ones stay, so that questions which need more than fits do not displace each other's.
 const sweepEvery, idleAfter, displacedAfter = 60, 6 * 3600, 120
 
-// hasRoom tells whether so many more bytes fit, if need be after the records that were used longest ago have gone.
-func (k *Keeper) hasRoom(bytes int64) bool {
-	if k.bytes.Load()+bytes > k.Memory {
-		k.sweepAfter(2, bytes+k.Memory/16)
+// fits tells whether there is memory for so many more bytes of whole slices, or of parts.
+func (k *Keeper) fits(bytes int64, whole bool) bool { return k.excess(bytes, whole) <= 0 }
+
+func (k *Keeper) excess(bytes int64, whole bool) int64 {
+	excess := k.bytes.Load() + bytes - k.Memory
+	if whole {
+		return excess
 	}
-	return k.bytes.Load()+bytes <= k.Memory
+	return max(excess, k.partBytes.Load()+bytes-k.Memory/shareOfParts)
 }
 
-// sweepAfter sweeps, unless the last sweep was less than some seconds ago.
-func (k *Keeper) sweepAfter(pause, room int64) {
+// hasRoom is fits, if need be after the records that were used longest ago have gone.
+func (k *Keeper) hasRoom(bytes int64, whole bool) bool {
+	if !k.fits(bytes, whole) {
+		k.sweepAfter(2, bytes+k.Memory/32, whole)
+	}
+	return k.fits(bytes, whole)
+}
+
+// sweepAfter drops idle records, and makes some room if it can, unless the last sweep was less than some seconds ago.
+func (k *Keeper) sweepAfter(pause, room int64, forWhole bool) {
 	now, last := k.now(), k.swept.Load()
 	if now-last < pause || !k.swept.CompareAndSwap(last, now) {
 		return
 	}
-	k.sweep(now - idleAfter)
-	if k.bytes.Load()+room <= k.Memory || room == 0 {
+	k.sweep(now-idleAfter, func(e *entry) int64 { return e.used })
+	excess := k.excess(room, forWhole)
+	if excess <= 0 || room == 0 {
 		return
 	}
-	// The bytes by the second of their last use.
-	used := map[int64]int64{}
+	lastUse := func(e *entry) int64 {
+		switch {
+		case e.part && forWhole:
+			return e.used - displacedAfter - 1
+		case !e.part && !forWhole:
+			return now
+		}
+		return e.used
+	}
+	bytes := map[int64]int64{} // by the second of their last use
 	k.eachBook(func(_ any, b *book) {
-		for e := range b.each(model.Always) {
-			used[e.used] += e.bytes()
+		for _, entries := range &b.days {
+			for i := range entries {
+				bytes[lastUse(&entries[i])] += entries[i].bytes()
+			}
 		}
 	})
-	before, excess := int64(-1), k.bytes.Load()+room-k.Memory
-	for _, second := range slices.Sorted(maps.Keys(used)) {
+	before := now - idleAfter
+	for _, second := range slices.Sorted(maps.Keys(bytes)) {
 		if excess > 0 && second < now-displacedAfter {
-			before, excess = second+1, excess-used[second]
+			before, excess = second+1, excess-bytes[second]
 		}
 	}
-	k.sweep(before)
+	k.sweep(before, lastUse)
 }
 
-// sweep drops the records that were last used before some time, and the books that have lost track or are idle.
-func (k *Keeper) sweep(before int64) {
+// sweep drops the records whose last use was before some time, and those of the books that have lost track. It closes idle books.
+func (k *Keeper) sweep(before int64, lastUse func(*entry) int64) {
 	k.eachBook(func(key any, b *book) {
 		if b.follower != nil && b.follower.Lost() {
 			b.reset()
 		}
-		b.remove(func(e *entry) bool { return e.used < before })
-		if b.entries == 0 && b.used.Load() < before {
+		b.remove(func(e *entry) bool { return lastUse(e) < before })
+		if b.entries == 0 && b.used.Load() < k.now()-displacedAfter && !b.closed {
 			b.reset()
 			b.closed = true
 			k.bytes.Add(-b.planned.Load().bytes())

@@ -29,10 +29,8 @@ type lists struct {
 	held   []heldLevel // likewise
 	codes  []byte      // likewise: each slot's sure level, less the least of its hour
 	// counts has each of the dayCounts for each rank, as one row after another.
-	counts []uint16
-	// silences has the time that intricate lanes have in holes, rank by rank, and firstSilence where those of each rank begin.
-	silences     []silence[uint16]
-	firstSilence []uint32
+	counts   []uint16
+	silences []silence // of intricate lanes, lane by lane
 
 	midnight int64
 	// size is no less than the level, or what the doubts add to it, in any slot.
@@ -284,7 +282,7 @@ func sumCodes(codes []byte, width uint8, i, j int) (sum int64) {
 // bytes returns the record's memory. It counts the cast as if a few records shared it.
 func (r *record) bytes() int64 {
 	const sharing = 4
-	lists := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts) + 4*(cap(r.silences)+cap(r.firstSilence))
+	lists := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts) + 6*cap(r.silences)
 	return int64(int(unsafe.Sizeof(*r)) + lists + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
 }
 

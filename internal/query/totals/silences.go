@@ -1,8 +1,11 @@
 package totals
 
 import (
+	"slices"
+
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -10,12 +13,18 @@ import (
 // slot, since an interval hides one reading however many of them touch it. But it takes only a few steps for each, so a record
 // lists them lane by lane, and no timeline is read. This file is [model.Amendments.Counts] for that case, in slots.
 
-// silence is the slots from one to before another.
-type silence[T uint16 | int32] struct{ from, to T }
+// silence is the slots of a day that a lane has in one tail.
+type silence struct {
+	from, to uint16
+	lane     uint8
+}
 
-// listSilences gives a record the time that each rank has in the holed pieces of intricate lanes.
+// slots is those from one to before another.
+type slots struct{ from, to int32 }
+
+// listSilences gives a record the time that each lane has in the holed pieces of intricate lanes.
 func (d *draft) listSilences(r *record) {
-	var ends [len(Lanes{})*64 + 1]uint32
+	var ends [tile.MaxColumns + 1]uint32 // of each rank's, once they are placed
 	for _, p := range r.pieces {
 		if p.kind() > isHeld {
 			ends[int(p.rank())+1]++
@@ -24,44 +33,33 @@ func (d *draft) listSilences(r *record) {
 	for rank := range r.laneOf {
 		ends[rank+1] += ends[rank]
 	}
-	r.silences, r.firstSilence = nil, nil
-	if ends[len(r.laneOf)] == 0 {
-		return
-	}
 	d.silences = buffers.Sized(d.silences, int(ends[len(r.laneOf)]))
 	all := d.silences
 	for h := range dayHours {
 		for _, p := range r.piecesOf(h) {
-			if p.kind() > isHeld {
-				all[ends[p.rank()]] = silence[uint16]{uint16(h*d.hourSlots + p.from()), uint16(h*d.hourSlots + p.to())}
-				ends[p.rank()]++
+			if p.kind() <= isHeld {
+				continue
 			}
+			at := ends[p.rank()]
+			all[at] = silence{uint16(h*d.hourSlots + p.from()), uint16(h*d.hourSlots + p.to()), r.laneOf[p.rank()]}
+			ends[p.rank()]++
 		}
 	}
-	joined, begin := all[:0], uint32(0)
-	r.firstSilence = make([]uint32, len(r.laneOf)+1)
-	for rank, end := range ends[:len(r.laneOf)] {
-		own, first := all[begin:end], len(joined)
-		for i := 1; i < len(own); i++ { // only a patch leaves an hour's pieces out of order
-			for j := i; j > 0 && own[j].from < own[j-1].from; j-- {
-				own[j], own[j-1] = own[j-1], own[j]
-			}
+	for i := 1; i < len(all); i++ { // only a patch leaves an hour's pieces out of order
+		for j := i; j > 0 && all[j].lane == all[j-1].lane && all[j].from < all[j-1].from; j-- {
+			all[j], all[j-1] = all[j-1], all[j]
 		}
-		for _, s := range own {
-			joined = appendSilence(joined, first, s)
+	}
+	joined := all[:0]
+	for _, s := range all {
+		last := len(joined) - 1
+		if last >= 0 && joined[last].lane == s.lane && joined[last].to == s.from {
+			joined[last].to = s.to
+		} else {
+			joined = append(joined, s)
 		}
-		r.firstSilence[rank+1], begin = uint32(len(joined)), end
 	}
-	r.silences = append(make([]silence[uint16], 0, len(joined)), joined...)
-}
-
-// appendSilence appends to a list, or lengthens its last, unless that lies before some index.
-func appendSilence[T uint16 | int32](list []silence[T], first int, s silence[T]) []silence[T] {
-	if len(list) > first && list[len(list)-1].to == s.from {
-		list[len(list)-1].to = s.to
-		return list
-	}
-	return append(list, s)
+	r.silences = slices.Clone(joined)
 }
 
 // windows has the slots whose holes count in each bucket of a grid, for one pace and reach. They are counted from a midnight.
@@ -69,8 +67,8 @@ type windows struct {
 	pace
 	grid          model.Grid
 	origin, reach int64
-	buckets       []silence[int32]
-	whole         silence[int32]
+	buckets       []slots
+	whole         slots
 	// A slot times perRow, shifted down by 32 bits, is its row. The first bucket whose window ends after a slot is about the slot
 	// times perBucket, plus lead.
 	perRow          uint64
@@ -82,8 +80,8 @@ func (w *windows) reset(p pace, grid *model.Grid, reach int64) {
 		return
 	}
 	w.pace, w.grid, w.reach, w.origin = p, *grid, reach, model.Floor(grid.From-reach, model.Day)
-	slotsOf := func(bucket model.Span) silence[int32] {
-		return silence[int32]{int32((bucket.From - reach - w.origin) / p.period), int32((bucket.To - w.origin + p.period - 1) / p.period)}
+	slotsOf := func(bucket model.Span) slots {
+		return slots{int32((bucket.From - reach - w.origin) / p.period), int32((bucket.To - w.origin + p.period - 1) / p.period)}
 	}
 	w.buckets, w.whole = w.buckets[:0], slotsOf(grid.Span)
 	for i := range grid.Buckets {
@@ -94,82 +92,114 @@ func (w *windows) reset(p pace, grid *model.Grid, reach int64) {
 	w.lead = float64(w.origin-grid.From-grid.Width)/float64(grid.Step) + 0.999
 }
 
-// hide returns how many of some silences touch a window, and the most readings that they may hide there.
-func (w *windows) hide(silences []silence[int32], window silence[int32]) (tails, hidden int32) {
-	var slots, next int32
-	for _, s := range silences {
-		if s.from >= window.to {
-			break
-		}
-		from, to := max(s.from, window.from), min(s.to, window.to)
-		if from < to {
-			end := int32(uint64(to)*w.perRow>>32) + 1 // a reading may be taken a slot early
-			hidden, next = hidden+end-max(int32(uint64(from)*w.perRow>>32), next), end
-			slots, tails = slots+to-from, tails+1
-		}
+// hide returns the slots that a silence has in a window, and the rows there that no earlier silence has touched. The last of
+// those ended at some slot. A reading may be taken a slot before its row.
+func (w *windows) hide(s, window slots, ended int32) (touched, rows int32) {
+	row := func(slot int32) int32 { return int32(uint64(uint32(slot)) * w.perRow >> 32) }
+	from, to := max(s.from, window.from), min(s.to, window.to)
+	first := row(from)
+	if ended > window.from {
+		first = max(first, row(ended)+1)
 	}
-	if w.width == w.period {
-		return tails, slots
+	if from >= to {
+		return 0, 0
+	} else if w.width == w.period {
+		return to - from, to - from
 	}
-	return tails, min(hidden, slots)
+	return to - from, row(to) + 1 - first
 }
 
-// addTo adds what a lane's silences may hide to some cells, which are the first of the grid's.
-func (w *windows) addTo(cells []model.LevelCell, silences []silence[int32]) {
-	buckets, b := w.buckets[:len(cells)], 0
-	for i, s := range silences {
-		for b = max(b, int(float64(s.from)*w.perBucket+w.lead)); b < len(buckets) && buckets[b].from < s.to; b++ {
-			if buckets[b].to > s.from {
-				_, hidden := w.hide(silences[i:], buckets[b])
-				cells[b].Missing, cells[b].InTail = cells[b].Missing+int64(hidden), cells[b].InTail+int64(hidden)
-			}
+// eachSilence visits the silences of the open sheaf day by day, with the slot of the windows at which the day begins.
+func (w *Worker) eachSilence(visit func(silences []silence, origin int32)) {
+	daySlots := int32(dayHours * w.windows.hourSlots())
+	for day, r := range w.state.reached {
+		if day+1 < len(w.state.reached) && w.state.reached[day+1] != nil {
+			vector.Prefetch(w.state.reached[day+1].silences)
+		}
+		if r != nil {
+			visit(r.silences, int32(day)*daySlots)
 		}
 	}
 }
 
-// countSilences gathers the silences of some lanes of the open sheaf, and gives those their counts.
-func (w *Worker) countSilences(lanes Lanes, q *Question) {
-	w.silences = w.silences[:0]
-	if isEmpty(lanes) {
+// silent is what a lane's silences hide in a window: the lesser of their slots and their rows.
+type silent struct{ ended, touched, rows, tails int32 }
+
+func (n *silent) add(w *windows, s, window slots) {
+	touched, rows := w.hide(s, window, n.ended)
+	n.tails += min(touched, max(s.from-n.ended, window.from+1-n.ended, 0), 1) // one that goes on over midnight has been counted
+	n.touched, n.rows, n.ended = n.touched+touched, n.rows+rows, s.to
+}
+
+// countSilences gives the silent lanes of the open sheaf their counts.
+func (w *Worker) countSilences(q *Question) {
+	roster, win := w.sheaf.Roster, &w.windows
+	win.reset(roster.pace, &q.Grid, roster.reach)
+	if !q.Reports {
 		return
 	}
-	roster := w.sheaf.Roster
-	w.windows.reset(roster.pace, &q.Grid, roster.reach)
-	for _, r := range w.state.reached {
-		if r != nil {
-			vector.Prefetch(r.firstSilence)
-			vector.Prefetch(r.silences)
+	clear(w.silences[:len(roster.sources)])
+	w.eachSilence(func(silences []silence, origin int32) {
+		for _, s := range silences {
+			w.silences[s.lane].add(win, slots{origin + int32(s.from), origin + int32(s.to)}, win.whole)
 		}
-	}
-	daySlots := int32(dayHours * roster.hourSlots())
-	for lane := range lanes.All {
-		first, rank, of := len(w.silences), 0, (*cast)(nil)
-		for day, r := range w.state.reached {
-			if r == nil || r.silences == nil || !r.lanes.Has(lane) {
-				continue
-			}
-			if r.cast != of {
-				rank, of = r.rankOf(lane), r.cast
-			}
-			origin := int32(day) * daySlots
-			for _, s := range r.silences[r.firstSilence[rank]:r.firstSilence[rank+1]] {
-				w.silences = appendSilence(w.silences, first, silence[int32]{origin + int32(s.from), origin + int32(s.to)})
-			}
-		}
-		w.silencesOf[lane] = silence[int32]{int32(first), int32(len(w.silences))}
-		if q.Reports && roster.until[lane] > q.From {
-			tails, hidden := w.windows.hide(w.silences[first:], w.windows.whole)
-			w.counts[lane].Counts = model.Counts{InTail: int64(hidden), Tails: int64(tails)}
+	})
+	for lane := range w.silent.All {
+		n := &w.silences[lane]
+		if roster.until[lane] > q.From {
+			w.counts[lane].Counts = model.Counts{InTail: int64(min(n.touched, n.rows)), Tails: int64(n.tails)}
 		}
 	}
 }
 
-// addSilences adds those of a lane to a row.
-func (w *Worker) addSilences(row *model.LevelRow, lane int) {
-	cells, until := row.Cells, w.sheaf.Roster.until[lane]
-	if until < row.To {
-		_, end := row.Overlapping(model.Span{To: until})
-		cells = cells[:end]
+// addSilences adds what the silent lanes of the open sheaf may hide to a row. Their rows add up, but for the few buckets
+// in which a silence touches more rows than slots.
+func (w *Worker) addSilences(row *model.LevelRow) {
+	roster, win := w.sheaf.Roster, &w.windows
+	var ended, buckets [tile.MaxColumns]int32
+	for lane := range w.silent.All {
+		buckets[lane] = int32(row.Buckets)
+		if roster.until[lane] < row.To {
+			_, end := row.Overlapping(model.Span{To: roster.until[lane]})
+			buckets[lane] = int32(end)
+		}
 	}
-	w.windows.addTo(cells, w.silences[w.silencesOf[lane].from:w.silencesOf[lane].to])
+	w.hidden, w.odd = zeroed(w.hidden, row.Buckets), w.odd[:0]
+	w.eachSilence(func(silences []silence, origin int32) {
+		for _, s := range silences {
+			own, windows := slots{origin + int32(s.from), origin + int32(s.to)}, win.buckets[:buckets[s.lane]]
+			for b := max(int(float64(own.from)*win.perBucket+win.lead), 0); b < len(windows) && windows[b].from < own.to; b++ {
+				touched, rows := win.hide(own, windows[b], ended[s.lane])
+				w.hidden[b] += int64(rows)
+				if rows > touched {
+					w.odd = append(w.odd, b<<8|int(s.lane))
+				}
+			}
+			ended[s.lane] = own.to
+		}
+	})
+	slices.Sort(w.odd)
+	for _, odd := range slices.Compact(w.odd) {
+		n := w.silenceIn(uint8(odd), win.buckets[odd>>8])
+		w.hidden[odd>>8] -= int64(max(n.rows-n.touched, 0))
+	}
+	for b, hidden := range w.hidden {
+		row.Cells[b].Missing, row.Cells[b].InTail = row.Cells[b].Missing+hidden, row.Cells[b].InTail+hidden
+	}
+}
+
+// silenceIn adds up the silences of one lane in a window.
+func (w *Worker) silenceIn(lane uint8, window slots) (n silent) {
+	daySlots := int32(dayHours * w.windows.hourSlots())
+	for day := window.from / daySlots; day*daySlots < window.to; day++ {
+		r := w.state.reached[day]
+		if r == nil {
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(r.silences, lane, func(s silence, lane uint8) int { return int(s.lane) - int(lane) })
+		for ; at < len(r.silences) && r.silences[at].lane == lane; at++ {
+			n.add(&w.windows, slots{day*daySlots + int32(r.silences[at].from), day*daySlots + int32(r.silences[at].to)}, window)
+		}
+	}
+	return n
 }

@@ -30,10 +30,11 @@ type Worker struct {
 	lives   []sharedLife
 
 	// The lanes of the open sheaf whose pieces do not count all their holes: the plain ones with sparse gaps, the intricate
-	// ones that are counted from their timelines, and the others. SilencesOf has the place of each of the last among the silences.
+	// ones that are counted from their timelines, and the others.
 	sparse, intricate, silent Lanes
-	silences                  []silence[int32]
-	silencesOf                [tile.MaxColumns]silence[int32]
+	silences                  [tile.MaxColumns]silent // by lane
+	hidden                    []int64                 // by bucket
+	odd                       []int                   // a bucket times 256, plus a lane
 	windows                   windows
 
 	holes []model.Hole
@@ -115,8 +116,8 @@ func (w *Worker) Open(ctx context.Context, shard view.Shard, s *Sheaf, q *Questi
 		}
 		return false, err
 	}
-	for lane := range w.silent.All {
-		w.addSilences(&share.LevelRow, lane)
+	if !isEmpty(w.silent) {
+		w.addSilences(&share.LevelRow)
 	}
 	for lane := range w.sparse.All {
 		w.addSparse(&share.LevelRow, lane)
@@ -144,7 +145,9 @@ func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayLis
 	if q.Reports {
 		w.count(roster.pace, lanes, w.state.records, q.Span)
 	}
-	w.countSilences(w.silent, q)
+	if !isEmpty(w.silent) {
+		w.countSilences(q)
+	}
 	needed := Either(w.sparse, w.intricate)
 	if q.Reports {
 		needed = Either(needed, w.listed(mayList))
