@@ -67,10 +67,10 @@ func someDigits(digits []int64, values []float64, power float64) (taken int, fal
 // WholeQuotient is [Quotient] for whole numbers as [Quotients.Add] takes them.
 func WholeQuotient(n, d int64) (float64, Side) {
 	v := float64(n) / float64(d)
-	if digits, places, ok := short(v); ok {
-		return v, sideOf(float64(n*int64(tens[places]) - digits*d))
-	}
-	return v, sideOf(math.FMA(-v, float64(d), float64(n)))
+	digits, places, ok := short(v)
+	decimal := n*int64(tens[places]) - digits*d
+	ofDecimal, ofFloat := Side(oneIf(decimal < 0))*Below|Side(oneIf(decimal > 0))*Above, sideOf(math.FMA(-v, float64(d), float64(n)))
+	return v, ofFloat ^ (ofFloat^ofDecimal)&-Side(oneIf(ok))
 }
 
 // shortSum returns a + b if all three are short decimals with a place to spare, as the readings of a gauge mostly are.

@@ -1,6 +1,7 @@
 package exact
 
 import (
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"testing"
@@ -25,6 +26,26 @@ func TestTheShortWaysAgreeWithFractions(t *testing.T) {
 		rest := Decimal(n, places).Times(times).Add(scaled.Times(d).Neg()).Float()
 		if isAll != (rest == 0) || max(rest, -rest) > Unit*float64(d) {
 			t.Fatalf("%v × %d / %d leaves %v, and is whole: %v", a, times, d, rest, isAll)
+		}
+	}
+}
+
+func TestAValueIsShortJustIfSomeDecimalRoundsToIt(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 300_000 {
+		digits := []int64{random.Int64N(1 << random.IntN(54)), maxDigits - 3 + random.Int64N(6), 1 << random.IntN(53)}[random.IntN(3)]
+		v := float64(digits) / []float64{tens[random.IntN(MaxPlaces+1)], math.Ldexp(1, random.IntN(1024)), -1e15}[random.IntN(3)]
+		for range max(random.IntN(5)-2, 0) {
+			v = math.Nextafter(v, 0)
+		}
+		want := math.Abs(v) < 2*maxDigits && v == math.Trunc(v)
+		for _, power := range tens {
+			_, has := Digits(v, power)
+			want = want || has
+		}
+		got, places, ok := short(v)
+		if ok != want || ok && float64(got)/tens[places] != v {
+			t.Fatalf("%v is short: %t, but gives %d with %d places: %t", v, want, got, places, ok)
 		}
 	}
 }

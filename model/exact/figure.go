@@ -32,15 +32,7 @@ func (s *Fractions) Figure(n int64) (float64, Side) {
 	return f, side
 }
 
-func sideOf(rest float64) Side {
-	switch {
-	case rest < 0:
-		return Below
-	case rest > 0:
-		return Above
-	}
-	return 0
-}
+func sideOf(rest float64) Side { return Side(oneIf(rest < 0))*Below | Side(oneIf(rest > 0))*Above }
 
 // isFraction tells whether a value is a short decimal that is not whole.
 func isFraction(v float64) bool {
@@ -68,21 +60,19 @@ func Plus(a, b float64) (float64, Side) {
 	if isWhole(a) && isWhole(b) || a == 0 || b == 0 || sum == 0 || sum-sum != 0 {
 		return sum, 0
 	}
-	switch short, ok := shortSum(a, b); {
-	case ok:
+	short, ok := shortSum(a, b)
+	if ok {
 		return short, 0
-	case IsBinary(a) && IsBinary(b) && IsBinary(sum):
-		_, lost := TwoSum(a, b)
-		return sum, sideOf(lost)
 	}
 	// The sum is within a tolerance of sum + rest, which mostly settles both its float64 and its side.
 	x, y := countedAs(a), countedAs(b)
 	_, rest := TwoSum(a, b)
 	rest, tolerance := rest+(x.rest+y.rest), (math.Abs(a)+math.Abs(b))*0x1p-101
-	if z := countedAs(sum + rest); sum+(rest-tolerance) == sum+(rest+tolerance) && math.Abs(rest) <= math.Abs(sum) && isOrdinary(sum) {
-		if off := rest - (z.float - sum) - z.rest; math.Abs(off) > tolerance {
-			return z.float, sideOf(off)
-		}
+	z := countedAs(sum + rest)
+	off := rest - (z.float - sum) - z.rest
+	isClear := math.Abs(off) > tolerance && sum+(rest-tolerance) == sum+(rest+tolerance) && math.Abs(rest) <= math.Abs(sum) && isOrdinary(sum)
+	if isClear || x.rest == 0 && y.rest == 0 && z.rest == 0 {
+		return z.float, sideOf(off)
 	}
 	return Of(a).Add(Of(b)).Figure(1)
 }
@@ -133,14 +123,9 @@ type counted struct {
 }
 
 func countedAs(v float64) counted {
-	switch digits, places, ok := short(v); {
-	case !ok:
-		return counted{float: v, places: -1}
-	case places == 0:
-		return counted{float: v, digits: digits}
-	default:
-		return counted{v, math.FMA(-v, tens[places], float64(digits)) / tens[places], digits, places}
-	}
+	digits, places, rest, ok := shortWithRest(v)
+	isShort := -oneIf(ok) // as a mask
+	return counted{v, math.Float64frombits(math.Float64bits(rest*inverseTens[places]) & uint64(isShort)), digits, places | ^isShort}
 }
 
 // isProductOf tells whether values that differ by no more than 2⁻¹⁰⁰ of themselves are equal. It may fail to see that.

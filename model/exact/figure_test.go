@@ -38,3 +38,23 @@ func TestArithmeticGivesTheNearestFloatAndTheSide(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkArithmetic takes operands like rates, some of which happen to be short decimals.
+func BenchmarkArithmetic(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	const n = 1 << 14
+	rates := make([]float64, n+1)
+	for i := range rates {
+		rates[i] = float64(1+random.IntN(100_000)) / 2857
+	}
+	for name, op := range map[string]func(a, b float64) (float64, Side){
+		"plus": Plus, "product": Product, "quotient": Quotient,
+		"whole": func(a, _ float64) (float64, Side) { return WholeQuotient(int64(a*2857), 2857) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				op(rates[i%n], rates[i%n+1])
+			}
+		})
+	}
+}

@@ -24,22 +24,55 @@ var mostPlaces = func() (table [52]int8) {
 	return table
 }()
 
+// placesEnd has, for each such exponent, the bits of the least size whose digits are too many for the most places.
+var placesEnd = func() (table [len(mostPlaces)]uint64) {
+	for exponent, places := range mostPlaces {
+		size := math.Inf(1)
+		if places > 0 {
+			size = (maxDigits - 2) / tens[places]
+		}
+		for math.RoundToEven(size*tens[places]) < maxDigits {
+			size = math.Nextafter(size, math.Inf(1))
+		}
+		table[exponent] = math.Float64bits(size)
+	}
+	return table
+}()
+
+// inverseTens has the float64 nearest to each negative power of ten.
+var inverseTens = [...]float64{1, 1e-1, 1e-2, 1e-3, 1e-4, 1e-5, 1e-6, 1e-7, 1e-8, 1e-9, 1e-10, 1e-11, 1e-12, 1e-13, 1e-14}
+
+// oneIf compiles to no branch. Up to a quarter of all floats happen to be short decimals, which no processor can predict.
+func oneIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
 // short returns the short decimal of a value, perhaps with more places than it needs. One that has some places also
 // has any more that leave room for its digits, so one trial is enough.
 func short(v float64) (digits int64, places int, ok bool) {
-	exponent := max(int(math.Float64bits(v)>>52&0x7ff)-1023, 0)
+	digits, places, _, ok = shortWithRest(v)
+	return digits, places, ok
+}
+
+// shortWithRest also returns by how much the digits exceed the value times their power of ten.
+func shortWithRest(v float64) (digits int64, places int, rest float64, ok bool) {
+	size := math.Float64bits(v) &^ (1 << 63)
+	exponent := max(int(size>>52)-1023, 0)
 	if exponent >= len(mostPlaces) {
-		return 0, 0, false
+		return 0, 0, 0, false
 	}
 	if whole := int64(v); float64(whole) == v {
-		return whole, 0, true
+		return whole, 0, 0, true
 	}
-	places = int(mostPlaces[exponent])
-	if places > 0 && math.RoundToEven(math.Abs(v)*tens[places]) >= maxDigits {
-		places--
-	}
-	scaled, ok := Digits(v, tens[places])
-	return int64(scaled), places, ok
+	places = int(mostPlaces[exponent]) - oneIf(size >= placesEnd[exponent])
+	power := tens[places]
+	digits = nearestWhole(v * power)
+	rest = math.FMA(-v, power, float64(digits))
+	// The decimal rounds to the value if it lies within half a last digit. It has too few bits to lie just halfway.
+	return digits, places, rest, math.Abs(rest) < math.Float64frombits(size&(0x7ff<<52))*(power*0x1p-53)
 }
 
 // Places returns the fewest places of a value's short decimal, and whether it has one.
