@@ -18,6 +18,54 @@ const evenedOut = 4e-12
 // HistogramQuantile is PromQL's, for buckets in the order of their edges, of which none is absent. The crowds are further
 // buckets with any edges.
 func HistogramQuantile(share Point, buckets []Bucket, crowds []Crowd) Point {
+	if len(crowds) == 0 {
+		r, isUsual := usualQuantile(&share, buckets)
+		if isUsual {
+			return r
+		}
+	}
+	return anyQuantile(share, buckets, crowds)
+}
+
+// usualQuantile is for complete counts that have lost last digits, as rates have, with a rank well inside a bucket. It allows for a
+// few more last digits than [anyQuantile] does. That is far less than the room which an answer with doubts leaves for [evenedOut].
+func usualQuantile(share *Point, buckets []Bucket) (_ Point, isUsual bool) {
+	last := len(buckets) - 1
+	if last < 1 || buckets[last].Edge != inf || !share.isPlain() || !(share.Lower >= 0x1p-6 && share.Lower < 1) || share.Missing > 0 {
+		return Point{}, false
+	}
+	total := buckets[last].Count.Lower
+	rank, within, loss, before, start := share.Lower*total, 0, 0.0, 0.0, -inf
+	for i := range buckets {
+		count := &buckets[i].Count
+		isEvenedOut := count.Lower != before && count.Lower-before <= evenedOut*count.Lower
+		if !count.isNumber() || count.Missing > 0 || isEvenedOut || buckets[i].Edge == start {
+			return Point{}, false
+		}
+		if count.Lower < rank {
+			within = i + 1
+		}
+		loss, before, start = max(loss, count.most-count.least), count.Lower, buckets[i].Edge
+	}
+	if within >= last || !(total > 0x1p-500 && total < 0x1p500) || loss > total*0x1p-49 {
+		return Point{}, false
+	}
+	upTo, edge, lost := &buckets[within].Count, buckets[within].Edge, buckets[last].Count.lost
+	before, start = 0, 0
+	if within > 0 {
+		before, start, lost = buckets[within-1].Count.Lower, buckets[within-1].Edge, lost || buckets[within-1].Count.lost
+	}
+	width, inBucket := edge-start, upTo.Lower-before
+	isInside := min(rank-before, upTo.Lower-rank) > total*0x1p-13 && start >= 0 && width > max(edge*0x1p-5, 0x1p-500) && edge < 0x1p500
+	if !isInside || !lost && !upTo.lost { // without losses the result may be exact
+		return Point{}, false
+	}
+	v := start + float64(width*((rank-before)/inBucket))
+	room := float64(4*(loss+total*0x1p-52)/inBucket*width) + float64(edge*fewRoundings)
+	return Exactly(v).between(v-room, v+room), true
+}
+
+func anyQuantile(share Point, buckets []Bucket, crowds []Crowd) Point {
 	var all Point
 	sameEdges, known := len(crowds) == 0, len(crowds) == 0
 	for i := range buckets {
