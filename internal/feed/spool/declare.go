@@ -194,7 +194,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 // addStreams declares the new ones of listed machines. A term takes no reading from before its seam, so a stream that is new with it
 // must be in the term before too.
 func (d *declarer) addStreams(ctx context.Context) error {
-	added := slices.DeleteFunc(d.lacking(), func(entry client.Machine) bool { return d.refused[entry.Name] || d.addsNoStream(entry) })
+	lacking := d.lacking()
+	olderSpells := d.withOlderSpells()
+	added := slices.DeleteFunc(lacking, func(entry client.Machine) bool { return d.refused[entry.Name] || d.addsNoStream(entry, olderSpells) })
 	if len(added) == 0 {
 		return nil
 	}

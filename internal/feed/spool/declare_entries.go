@@ -207,12 +207,23 @@ func (s *Source) shorterInterval(l *life) client.Duration {
 	return 0
 }
 
+// withOlderSpells returns the machines that have a source without a term, and with an older spell.
+func (d *declarer) withOlderSpells() map[string]bool {
+	machines := map[string]bool{}
+	for i := range d.copies {
+		source := &d.copies[i]
+		if source.term == 0 && d.hasOlderSpell(source) {
+			machines[source.Machine] = true
+		}
+	}
+	return machines
+}
+
 // addsNoStream tells whether an entry is other than one that adds a stream to an open term at this site, or in which it has readings.
-func (d *declarer) addsNoStream(entry client.Machine) bool {
+func (d *declarer) addsNoStream(entry client.Machine, olderSpells map[string]bool) bool {
 	latest, _ := d.latest(entry.Name)
 	isNew := func(s client.Stream) bool { return s.Period != 0 && (s.Target == nil || !s.Target.Aside) }
-	moves := latest.Site != d.cfg.Site &&
-		!slices.ContainsFunc(d.copies, func(s Source) bool { return s.Machine == entry.Name && s.term == 0 && d.hasOlderSpell(&s) })
+	moves := latest.Site != d.cfg.Site && !olderSpells[entry.Name]
 	return moves || latest.End != nil ||
 		!slices.ContainsFunc(slices.Collect(maps.Values(entry.Streams)), isNew)
 }
