@@ -303,7 +303,7 @@ func (e *Service) scanPart(ctx context.Context, asker string, part *partRequest,
 	case e.Programs == nil:
 		return nil, NotInParts("a node runs no programs")
 	}
-	team := points.NewTeam(questions, sources, in.Memory)
+	team := points.NewTeam(questions, sources, in.Memory, e.IdleCores())
 	program, err := e.Programs(ctx, []byte(part.Program), team)
 	if err != nil {
 		return nil, err

@@ -19,6 +19,8 @@ type Team struct {
 	// Batches have the tasks of each question.
 	Batches [][][]Task
 	Cost    time.Duration
+	// Cores is how many are worth waking at once, even for little work.
+	Cores int
 	// Memory grows by what the work holds.
 	Memory level.Memory
 
@@ -51,6 +53,9 @@ func (q *Question) Concerns(s *catalog.Source) bool {
 // streamsTogether is how many the store decodes at once.
 const streamsTogether = 64
 
+// A target may have a hundred times the usual series, so a little expected work on targets is worth an idle core.
+const worthACore, batchesEachCore = 250 * time.Microsecond, 3
+
 // member is a machine of a team.
 type member struct {
 	shard, batch int
@@ -59,8 +64,8 @@ type member struct {
 	cost  time.Duration
 }
 
-// NewTeam takes the sources that a replica has for each question.
-func NewTeam(questions []*Question, selected [][]catalog.Selected, memory level.Memory) *Team {
+// NewTeam takes the sources that a replica has for each question, and how many of its cores are idle.
+func NewTeam(questions []*Question, selected [][]catalog.Selected, memory level.Memory, idleCores int) *Team {
 	t := &Team{Questions: questions, Memory: memory}
 	eachSource := func(visit func(question, shard int, s *catalog.Source)) {
 		for k, q := range questions {
@@ -86,10 +91,16 @@ func NewTeam(questions []*Question, selected [][]catalog.Selected, memory level.
 			place, members = len(members), append(members, member{shard: shard, first: s})
 			places[seat{shard, s.Machine.Name}] = place
 		}
-		members[place].cost += questions[question].costOf(s)
+		cost := questions[question].costOf(s)
+		members[place].cost, t.Cost = members[place].cost+cost, t.Cost+cost
 		owners = append(owners, place)
 	})
-	t.makeBatches(members)
+	batchCost := taskCost
+	if !questions[0].Lists() && len(members) > 0 && members[0].first.Target != nil {
+		t.Cores = min(idleCores, int(t.Cost/worthACore))
+		batchCost = min(max(t.Cost/time.Duration(batchesEachCore*t.Cores+1), worthACore/2), taskCost)
+	}
+	t.makeBatches(members, batchCost)
 	eachSource(func(question, shard int, s *catalog.Source) {
 		tasks := &t.Batches[members[owners[0]].batch][question]
 		i := slices.IndexFunc(*tasks, func(task Task) bool { return isAlike(&task.Sources[0], s) })
@@ -113,7 +124,7 @@ func isAlike(a, b *catalog.Source) bool {
 }
 
 // makeBatches gives each member its batch, which has no task yet.
-func (t *Team) makeBatches(members []member) {
+func (t *Team) makeBatches(members []member, batchCost time.Duration) {
 	inOrder := make([]*member, len(members))
 	for i := range members {
 		inOrder[i] = &members[i]
@@ -125,9 +136,9 @@ func (t *Team) makeBatches(members []member) {
 	size := 0
 	for i, m := range inOrder {
 		m.batch, cost, size = len(t.Batches), cost+m.cost, size+1
-		full := cost >= taskCost && (m.first.Target != nil || size%streamsTogether == 0 || cost >= 20*taskCost)
+		full := cost >= batchCost && (m.first.Target != nil || size%streamsTogether == 0 || cost >= 20*taskCost)
 		if full || i == len(inOrder)-1 || inOrder[i+1].shard != m.shard {
-			t.Batches, t.Cost = append(t.Batches, make([][]Task, len(t.Questions))), t.Cost+cost
+			t.Batches = append(t.Batches, make([][]Task, len(t.Questions)))
 			cost, size = 0, 0
 		}
 	}
