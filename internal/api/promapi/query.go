@@ -118,10 +118,11 @@ func warnOfDoubts(all []expr.Series, answer *reply) {
 	for _, s := range all {
 		for i := range s.Points {
 			p := &s.Points[i]
-			if p.Presence != bounds.Absent {
-				points++
+			if p.Presence == bounds.Absent {
+				continue
 			}
-			if !p.Settled() {
+			points++
+			if !p.IsSure() && !p.Settled() {
 				uncertain++
 			}
 			if p.Presence == bounds.Possible {

@@ -25,11 +25,7 @@ func split(all []expr.Series, variants []expr.Variant, at expr.Instants) iter.Se
 					continue
 				}
 				s.reset(whole.Labels, variant)
-				for i := range whole.Points {
-					if v, ok := figure(&whole.Points[i], variant); ok {
-						s.add(at.At(i), v)
-					}
-				}
+				s.addFigures(whole.Points, at)
 				if len(s.points) > 0 && !yield(&s) {
 					return
 				}
@@ -38,11 +34,28 @@ func split(all []expr.Series, variants []expr.Variant, at expr.Instants) iter.Se
 	}
 }
 
-// figure returns one variant of a point, and whether it has that.
-func figure(p *bounds.Point, variant expr.Variant) (float64, bool) {
-	if p.Presence == bounds.Absent {
-		return 0, false
+// addFigures adds the series' variant of each point that has one.
+func (s *series) addFigures(points []bounds.Point, at expr.Instants) {
+	isPlain, isBound := s.variant == expr.Plain, s.variant.IsBound()
+	for i := range points {
+		p := &points[i]
+		switch {
+		case p.Presence == bounds.Absent:
+		case isPlain && p.IsSure():
+			s.add(at.At(i), p.Upper)
+		case isBound && p.IsSure() && p.IsItsOwnBound():
+			s.add(at.At(i), p.Upper+0)
+		default:
+			v, has := figure(p, s.variant)
+			if has {
+				s.add(at.At(i), v)
+			}
+		}
 	}
+}
+
+// figure returns one variant of a point that is not absent, and whether it has that.
+func figure(p *bounds.Point, variant expr.Variant) (float64, bool) {
 	switch variant {
 	case expr.Lower:
 		return p.Outer().Lower + 0, true // which makes 0 of −0

@@ -146,20 +146,26 @@ func (e *evaluation) rank(j judge, descending bool, k bounds.Point, column []bou
 	var most []float64
 	if group.hasUnseen() {
 		most = make([]float64, len(group))
-		for i, s := range group {
-			most[i] = s.most(step)
+		for i := range group {
+			most[i] = group[i].most(step)
 		}
 	}
 	top := func(points []bounds.Point, see func(bounds.Point) bounds.Point) {
 		for i := range points {
-			if points[i] = see(points[i]); !descending {
+			if points[i].Presence == bounds.Absent || descending && j == judge(Plain) {
+				continue
+			}
+			points[i] = see(points[i])
+			if !descending {
 				points[i] = bounds.Neg(points[i])
 			}
 		}
 		bounds.TopAmong(k, points, most, group.tie)
 	}
 	for i := range column {
-		column[i] = column[i].Outer()
+		if column[i].HasLost() {
+			column[i] = column[i].Outer()
+		}
 	}
 	var truly []bounds.Point
 	if j != judge(Plain) && slices.ContainsFunc(column, func(p bounds.Point) bool { return p.Missing > 0 || !p.Settled() }) {

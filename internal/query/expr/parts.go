@@ -279,7 +279,7 @@ func (e *evaluation) seriesOfPart(p *part) node {
 			return nil, err
 		}
 		defer release()
-		if p.order.Ending.Top > 0 && len(rows) > 4*p.order.Ending.Top {
+		if p.order.Ending.Top > 0 && len(rows) > p.order.Ending.Top {
 			rows, err = e.contenders(rows, p.order.Ending, at.Count)
 		}
 		err = cmp.Or(err, p.order.checkRows(int64(len(rows))))

@@ -81,7 +81,7 @@ func (s *sieve) drop(series *Series) (isLeft bool) {
 	for step := range series.Points {
 		p := &series.Points[step]
 		_, best := s.span(p)
-		if bars != nil && p.Missing == 0 && best < bars[step*s.k] {
+		if p.Presence != bounds.Absent && bars != nil && p.Missing == 0 && best < bars[step*s.k] {
 			*p = bounds.Point{}
 		}
 		isLeft = isLeft || p.Presence != bounds.Absent

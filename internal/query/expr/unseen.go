@@ -82,7 +82,7 @@ func (s Series) open() points.Names {
 }
 
 // most returns how many series one stands for at a step.
-func (s Series) most(step int) float64 {
+func (s *Series) most(step int) float64 {
 	if s.unseen == nil {
 		return 1
 	}

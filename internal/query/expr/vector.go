@@ -293,8 +293,9 @@ func (e *evaluation) eachColumn(groups []vector, steps int, work columnWork) err
 			n, width := len(groups[g]), min(columnsAtOnce, steps-first)
 			columns = slices.Grow(columns[:0], n*width)[:n*width]
 			for i := range groups[g] {
-				for j, p := range groups[g][i].Points[first : first+width] {
-					columns[j*n+i] = p
+				points := groups[g][i].Points[first : first+width]
+				for j := range points {
+					columns[j*n+i] = points[j]
 				}
 			}
 			for j := range width {

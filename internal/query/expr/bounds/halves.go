@@ -156,14 +156,9 @@ func (p *Point) isCertainNumber() bool { return p.Presence == Certain && !p.MayB
 // Widest returns the bounds of a point with all that it has lost.
 func (p *Point) Widest() (least, most float64) { return p.widestBounds() }
 
-func (p *Point) widestLower() float64 {
-	least, _ := p.widestBounds()
-	return least
-}
-
-func (p *Point) widestUpper() float64 {
-	_, most := p.widestBounds()
-	return most
+// liesFarBelow tells that a point is less than another whatever both have lost. It has no branch, since losses come at random.
+func (p *Point) liesFarBelow(q *Point) bool {
+	return q.Lower-p.Upper > 2*((p.most-p.least)+(q.most-q.least))
 }
 
 func (h *Half) addToGreatest(p *Point) {
@@ -172,7 +167,7 @@ func (h *Half) addToGreatest(p *Point) {
 		*best = *p
 	case !best.isCertainNumber() || !p.isCertainNumber():
 		*best = Aggregations["max"]([]Point{*best, *p})
-	case p.widestUpper() < best.widestLower():
+	case p.liesFarBelow(best):
 		best.Missing += p.Missing
 	default:
 		best.joinSure(p, func(a, b float64) float64 { return max(a, b) })
@@ -185,7 +180,7 @@ func (h *Half) addToLeast(p *Point) {
 		*best = *p
 	case !best.isCertainNumber() || !p.isCertainNumber():
 		*best = Aggregations["min"]([]Point{*best, *p})
-	case p.widestLower() > best.widestUpper():
+	case best.liesFarBelow(p):
 		best.Missing += p.Missing
 	default:
 		best.joinSure(p, func(a, b float64) float64 { return min(a, b) })

@@ -80,12 +80,12 @@ func (c Comparison) rules(a, b *Point) (passes, isClear bool) {
 		return false, false
 	}
 	switch {
-	case a.widestUpper() < b.widestLower():
+	case a.liesFarBelow(b):
 		return c.less, true
-	case a.widestLower() > b.widestUpper():
+	case b.liesFarBelow(a):
 		return c.greater, true
 	}
-	return c.equal, a.isPlain() && b.isPlain()
+	return c.equal, a.Lower == b.Lower && a.isPlain() && b.isPlain()
 }
 
 // FilterShortcut is the [Shortcut] of [Comparison.Filter]. It also holds for a filter that takes ties for equal.

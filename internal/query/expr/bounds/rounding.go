@@ -140,6 +140,11 @@ func (p Point) Outer() Point {
 	return p.within(least, most, p.MayBeNaN)
 }
 
+// IsItsOwnBound is a quick test that [Point.Outer] would leave the bounds of a point with one value as they are.
+func (p *Point) IsItsOwnBound() bool {
+	return p.most-p.least <= tolerance/2*math.Abs(p.Lower) && finite(p.Lower)
+}
+
 // lastDigitsShare is the share of a figure, or of 1, that a long chain of roundings may have lost.
 const lastDigitsShare = 1e-12
 

@@ -22,6 +22,12 @@ func Top(k Point, points []Point, tie func(i, j int) int) { TopAmong(k, points, 
 // TopAmong is Top for points that each stand for up to so many series. With nil, each is one.
 func TopAmong(k Point, points []Point, each []float64, tie func(i, j int) int) {
 	order := func(a, b rank) int {
+		switch {
+		case a.value > b.value:
+			return -1
+		case a.value < b.value:
+			return 1
+		}
 		if by := cmp.Compare(b.value, a.value); by != 0 || a.point == b.point {
 			return by
 		}
@@ -35,6 +41,9 @@ func TopAmong(k Point, points []Point, each []float64, tie func(i, j int) int) {
 	}
 	size := func(k float64) int { return int(math.Floor(max(0, min(k, float64(len(points)))))) }
 	fewest, most := size(k.Lower), size(k.Upper)
+	if hasRoomForAll(k, points, each) {
+		return
+	}
 	canLead, mustLead := leaders{n: fewest + 1, order: order}, leaders{n: max(most, 1), order: order}
 	missing := k.Missing
 	for i := range points {
@@ -61,12 +70,27 @@ func TopAmong(k Point, points []Point, each []float64, tie func(i, j int) int) {
 	}
 }
 
+// hasRoomForAll tells whether some points stand for no more than k series.
+func hasRoomForAll(k Point, points []Point, each []float64) bool {
+	room := math.Floor(k.Lower)
+	for i := 0; i < len(points) && room >= 0; i++ {
+		switch {
+		case points[i].Presence == Absent:
+		case each == nil:
+			room--
+		default:
+			room -= max(each[i], 1)
+		}
+	}
+	return room >= 0
+}
+
 // nthAmong returns the nth rank that some points can have, if they stand for so many series.
 func nthAmong(n float64, points []Point, each []float64, order func(a, b rank) int) (rank, bool) {
-	var ranks []rank
-	for i, p := range points {
-		if p.Presence != Absent {
-			ranks = append(ranks, rank{p.Upper, i})
+	ranks := make([]rank, 0, 32)
+	for i := range points {
+		if points[i].Presence != Absent {
+			ranks = append(ranks, rank{points[i].Upper, i})
 		}
 	}
 	slices.SortFunc(ranks, order)
