@@ -37,6 +37,7 @@ func split(all []expr.Series, variants []expr.Variant, at expr.Instants) iter.Se
 // addFigures adds the series' variant of each point that has one.
 func (s *series) addFigures(points []bounds.Point, at expr.Instants) {
 	isPlain, isBound := s.variant == expr.Plain, s.variant.IsBound()
+	s.points = slices.Grow(s.points, len(points))
 	for i := range points {
 		p := &points[i]
 		switch {

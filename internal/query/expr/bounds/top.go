@@ -45,6 +45,8 @@ func TopAmong(k Point, points []Point, each []float64, tie func(i, j int) int) {
 		return
 	}
 	canLead, mustLead := leaders{n: fewest + 1, order: order}, leaders{n: max(most, 1), order: order}
+	room := make([]rank, 2*min(len(points), 2*most+20))
+	canLead.held, mustLead.held = room[:0:len(room)/2], room[len(room)/2:][:0]
 	missing := k.Missing
 	for i := range points {
 		if p := &points[i]; p.Presence != Absent {
