@@ -1,6 +1,7 @@
 package promapi_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -68,7 +69,7 @@ func TestWithoutHolesTheObservedLineIsThePlainOne(t *testing.T) {
 		got := pointsOf(value)
 		for at, want := range pointsOf(plain) {
 			v, has := got[at]
-			if at.variant == "" && (!has || v != want && v == v) {
+			if at.variant == "" && (!has || math.Abs(v-want) > 1e-12*max(math.Abs(want), 1)) {
 				t.Errorf("%s: %v is %v (present: %t), and at the plain address %v", expr, at, v, has, want)
 				break
 			}

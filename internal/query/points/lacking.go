@@ -116,7 +116,7 @@ func (w *Worker) noteUnknown(times []int64, values []float64) {
 // noteSamples notes the buckets that may rest on the samples of a source in some span.
 func (w *Worker) noteSamples(source int, span model.Span) {
 	if w.Function == Level {
-		span.To += max(w.Sources[source].Period, w.Sources[source].Hold)
+		span.To += w.Sources[source].Period + max(w.Sources[source].Period, w.Sources[source].Hold)
 	}
 	w.noteLacking(span)
 }
