@@ -58,7 +58,11 @@ func onSeries(random *rand.Rand) []string {
 		}
 	}
 	for range n / 4 {
-		drawn = append(drawn, w.onOpenLabels(1+random.IntN(3)))
+		expr := w.onOpenLabels(1 + random.IntN(3))
+		if strings.Contains(expr, "ignoring") { // which also ignores site where one operand has lost that, unless it left out machine too
+			expr = strings.ReplaceAll(expr, "without (site, job)", "without (site, machine, job)")
+		}
+		drawn = append(drawn, expr)
 	}
 	return drawn
 }
