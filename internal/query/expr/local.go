@@ -110,7 +110,7 @@ func (c *compiler) marksOfSeries(p *plan) marks {
 
 // longestDecoded is the most time for each point of a stream whose readings the replicas decode. Beyond that a native question
 // is quicker, though all its cells travel.
-const longestDecoded = int64(20 * wire.Minute)
+const longestDecoded = int64(10 * wire.Minute)
 
 // hasFewReadings tells whether the streams of a plan have few for each point. It does not go by their periods: the replicas'
 // bounds can be narrower than a native question's, and a new machine must not widen an answer.
