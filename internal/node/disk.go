@@ -25,7 +25,6 @@ func (n *Node) holdRoom() error {
 	for failed := false; ; {
 		use := n.diskUse()
 		n.room.note(time.Now(), use)
-		n.cachesAll.Store(use.fitsCache(n.keeper.Current().Cluster, n.cfg.Memory))
 		err := n.reserve.Hold(min(leastReserve+use.stored/reserveShare, mostReserve))
 		if err != nil && !failed && !vfs.IsFull(err) {
 			n.log.Warn("cannot hold room back on the disk, and will try again", "error", err)
@@ -71,12 +70,6 @@ func (n *Node) diskUse() diskUse {
 		u.free = unknownRoom
 	}
 	return u
-}
-
-// fitsCache tells whether a node with the mean number of replicas, each as large as this node's, needs under half of some memory for them.
-func (u diskUse) fitsCache(c *placement.Cluster, memory int64) bool {
-	held := int64(len(u.serving) * len(c.Holders()))
-	return held > 0 && u.stored/held*int64(placement.Replicas*len(c.Shards)) <= memory/2
 }
 
 // disk tells the inventory what room the replicas have. Until they are open, their own size is not known.

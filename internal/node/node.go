@@ -72,7 +72,6 @@ type Node struct {
 
 	member, stopping atomic.Bool
 	hasReadAhead     atomic.Bool
-	cachesAll        atomic.Bool
 	load             atomic.Int64 // in percent of its cores
 	// ctx ends when the node stops; its cause is the failure, if there was one.
 	ctx   context.Context
@@ -198,8 +197,7 @@ func (n *Node) assemble() (err error) {
 	}
 	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
-		CachesAll: n.cachesAll.Load,
-		Asked:     n.ingest.NoteQuestion, Worked: n.ledger.Worked, Now: n.keeper.Now, Connections: cfg.maxConnections(),
+		Asked: n.ingest.NoteQuestion, Worked: n.ledger.Worked, Now: n.keeper.Now, Connections: cfg.maxConnections(),
 		Programs: programs,
 		Totals:   totals.Config{Memory: cfg.totalsMemory(), Audit: cfg.AuditTotals},
 	})

@@ -58,11 +58,8 @@ func (h *heat) cool() {
 // noteHeat finds out which replicas have the call's files cached.
 func (c *call) noteHeat() {
 	p := c.plan
-	switch {
-	case p.cachedByAll:
+	if p.cachedByAll {
 		c.cached = recentFiles
-	case c.service.CachesAll != nil && c.service.CachesAll():
-		c.cached = fewFiles
 	}
 	selected := p.selected
 	if len(selected) == 0 {

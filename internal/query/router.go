@@ -142,8 +142,6 @@ type caching int
 const (
 	// homeFiles are cached by each shard's home.
 	homeFiles caching = iota
-	// fewFiles are those of a cluster in which each node's cache has room for all its replicas. Small questions still go to the homes.
-	fewFiles
 	// recentFiles are those of the last sharedDays, and hotFiles those of a hot site. All replicas cache both.
 	recentFiles
 	hotFiles
@@ -167,8 +165,6 @@ func (r *router) assign(
 		v.favourWideHolders(cluster, shards, 0)
 	case cached == recentFiles && whole <= smallQuestion:
 		v.favourWideHolders(cluster, shards, coverBonus)
-	case cached != homeFiles && isScattered(cluster, len(shards), whole):
-		homes = v.gathered(cluster, shards)
 	default:
 		homes = v.homes(cluster, shards)
 	}
@@ -215,12 +211,6 @@ func (r *router) assign(
 		}
 	}
 	return chosen, left, v.shunned
-}
-
-// isScattered tells whether a question would give many homes a small share each.
-func isScattered(cluster *placement.Cluster, shards int, whole time.Duration) bool {
-	homes := min(len(cluster.Nodes), shards)
-	return homes > placement.Replicas && shards > mostHotShards && whole <= smallShare*time.Duration(homes)
 }
 
 // ahead estimates how much of this node's work stands before a new request to a node.

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -95,7 +93,7 @@ func (v *survey) replicas(shard *placement.Shard) (all [placement.Replicas]repli
 	return all
 }
 
-// favourWideHolders gives each node a bonus for each of some shards that it can answer for.
+// favourWideHolders puts first the nodes that can answer for most of some shards.
 func (v *survey) favourWideHolders(cluster *placement.Cluster, shards []int, bonus time.Duration) {
 	for _, shard := range shards {
 		for _, r := range v.replicas(&cluster.Shards[shard]) {
@@ -129,32 +127,6 @@ func (v *survey) home(shard *placement.Shard) string {
 		return warm[0]
 	}
 	return ""
-}
-
-// gathered is homes for a question that any replica has cached. A zone holds one copy of each shard, so a third of the nodes
-// can answer it all. Each question draws its zone, and its order of the nodes, so that all nodes get the same work.
-func (v *survey) gathered(cluster *placement.Cluster, shards []int) map[int]string {
-	zone, ranks := cluster.Nodes[rand.N(len(cluster.Nodes))].Zone, map[string]float64{}
-	for _, n := range cluster.Nodes {
-		ranks[n.Name] = rand.Float64()
-		if n.Zone != zone {
-			ranks[n.Name]++
-		}
-	}
-	leaning := make(map[int]string, len(shards))
-	for _, shard := range shards {
-		least := math.Inf(1)
-		for _, r := range v.replicas(&cluster.Shards[shard]) {
-			if r.candidate == nil || r.handicap > 0 {
-				continue
-			}
-			rank := ranks[r.node] + float64(r.lag/homePatience)
-			if rank < least {
-				leaning[shard], least = r.node, rank
-			}
-		}
-	}
-	return leaning
 }
 
 // homes returns the replica that each shard leans to.
