@@ -48,15 +48,14 @@ func (r *Reader) Samples(s *series.Samples, i int, span model.Span, want func(na
 	return s.Open(stored, span, want)
 }
 
-// Values is [series.Sieve.Values] for source i.
-func (r *Reader) Values(s *series.Sieve, i int, span model.Span) (series.Values, error) {
+// Sift is [series.Sieve.Sift] for source i. The visitor may use the reader.
+func (r *Reader) Sift(s *series.Sieve, i int, span model.Span, visit func(metric string) error) error {
 	span = r.shown(i, span).Intersect(r.span)
 	stored, err := r.stored(i, span)
 	if err != nil {
-		return series.Values{}, err
+		return err
 	}
-	values, err := s.Values(stored, span)
-	return values, r.shard.note(err)
+	return r.shard.note(s.Sift(stored, span, r.shard.options.Room, visit))
 }
 
 // FoldSamples is [series.Samples.Fold] for source i.

@@ -14,9 +14,9 @@ func (r *Reader) Samples(s *Samples, i int, span model.Span, want func(name int3
 	return r.store.Samples(s, i, span, want)
 }
 
-// Values covers the values that the series of target i give a label in a span: see [series.Sieve].
-func (r *Reader) Values(s *series.Sieve, i int, span model.Span) (series.Values, error) {
-	return r.store.Values(s, i, span)
+// Sift visits the metrics in which target i may have a series of interest in a span: see [series.Sieve].
+func (r *Reader) Sift(s *series.Sieve, i int, span model.Span, visit func(metric string) error) error {
+	return r.store.Sift(s, i, span, visit)
 }
 
 // FoldSamples reduces the series that Samples would open, in each bucket: see [series.Samples.Fold].

@@ -113,8 +113,8 @@ func (l List) Series() ([]Series, error) {
 	return series, nil
 }
 
-// Stream visits the series of a list that is known to be sound, in little memory.
-func (l List) Stream(visit func(Series)) error {
+// Stream visits the series of a list that is known to be sound, in little memory, until that fails.
+func (l List) Stream(visit func(Series) error) error {
 	if l == "" {
 		return nil
 	}
@@ -129,7 +129,10 @@ func (l List) Stream(visit func(Series)) error {
 		if err != nil {
 			return errDamaged
 		}
-		visit(Series(s[:len(s)-1]))
+		err = visit(Series(s[:len(s)-1]))
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 // findFailures finds the scrapes of a chain that are not whole for some metrics.
 func (w *Worker) findFailures(chain []int) error {
 	clear(w.targets.failures)
-	if w.Observed && !w.ReportsHoles || w.Lists() {
+	if w.Observed && !w.ReportsHoles {
 		return nil
 	}
 	for _, i := range chain {

@@ -49,8 +49,8 @@ func (q *Question) Cost(sources []catalog.Source) time.Duration {
 }
 
 func (q *Question) costOf(s *catalog.Source) time.Duration {
-	if q.seeksOwn() { // which mostly ends at the sieve
-		return seriesCost * time.Duration(1+min(q.Range().Length()/model.Day, 400))
+	if q.Function == LabelNames || q.Lists() && !q.By.AllBut && len(q.By.Listed) <= 1 { // which mostly ends at the sieve
+		return seriesCost * time.Duration(2+min(q.Range().Length()/model.Day, 400))
 	}
 	slots := min(q.Range().Length(), 400*model.Day) / max(s.Period, s.Interval, int64(wire.Second))
 	if q.Lists() {
@@ -133,7 +133,7 @@ func withLabel(sorted []catalog.Label, name, value string) []catalog.Label {
 func (j *Job) meet(key []byte) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.keys[string(key)] || j.lastKey != nil && compareKeys(key, j.lastKey) > 0 {
+	if j.hasOrCuts(key) {
 		return nil
 	}
 	if err := j.memory.TryGrow(RowBytes + int64(len(key))); err != nil {
@@ -145,4 +145,15 @@ func (j *Job) meet(key []byte) error {
 		return nil
 	}
 	return j.checkRows(int64(len(j.keys)))
+}
+
+// has tells whether meeting a key would change nothing. That then stays so.
+func (j *Job) has(key []byte) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.hasOrCuts(key)
+}
+
+func (j *Job) hasOrCuts(key []byte) bool {
+	return j.keys[string(key)] || j.lastKey != nil && compareKeys(key, j.lastKey) > 0
 }

@@ -2,90 +2,161 @@ package points
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
-// list adds the labels of a chain's series of a metric, a day at a time and the latest first.
-func (w *Worker) list(chain []int, metric string) error {
-	if metric == catalog.AnyMetric {
-		return nil
+// listedTarget is how far the listing of a source has come.
+type listedTarget struct {
+	*sieves
+	// hasFixedRows tells that the list has all that the target's fixed labels add to it.
+	hasFixedRows bool
+}
+
+// listTargets adds the labels of the task's series, a day at a time and the latest first.
+func (w *Worker) listTargets() error {
+	targets, classes := make([]listedTarget, len(w.Sources)), map[string]*sieves{}
+	eachSieve := func(do func(*series.Sieve)) {
+		for _, s := range classes {
+			s.each(do)
+		}
 	}
-	for _, source := range chain {
-		for _, day := range slices.Backward(w.Reader.Days()) {
-			if w.hasAllOf(metric) {
-				return nil
+	defer eachSieve((*series.Sieve).Close)
+	var class []byte
+	for _, day := range slices.Backward(w.Reader.Days()) {
+		for i := 0; i < len(targets) && !w.isListWhole(); i++ {
+			s, t := &w.Sources[i], &targets[i]
+			span := w.spanOf(i).Intersect(model.Span{From: day, To: day + model.Day})
+			if span.Intersect(model.Span{From: s.Start, To: s.End}).Empty() {
+				continue
 			}
-			if err := w.listDay(source, metric, w.spanOf(source).Intersect(model.Span{From: day, To: day + model.Day})); err != nil {
+			if t.sieves == nil {
+				w.fix(i)
+				class = w.classOf(class[:0], s)
+				if classes[string(class)] == nil {
+					classes[string(class)] = w.newSieves(s)
+				}
+				t.sieves = classes[string(class)]
+				t.hasFixedRows = w.hasFixedRows(t.sieves)
+			}
+			err := cmp.Or(w.listTarget(i, t, span), w.ctx.Err())
+			if err != nil {
 				return err
 			}
 		}
+		eachSieve((*series.Sieve).ForgetBands)
 	}
-	return w.ctx.Err()
+	return nil
 }
 
-// listsMetrics tells whether the question is for the names of metrics alone.
-func (w *Worker) listsMetrics() bool {
-	return w.Function == Labels && !w.By.AllBut && slices.Equal(w.By.Listed, []string{NameLabel})
-}
-
-// hasMetricsOf tells whether such a question has all those of a chain already. Most targets have the same.
-func (w *Worker) hasMetricsOf(chain []int) bool {
-	known := len(w.named)
-	if !w.listsMetrics() || known == 0 {
+// isListWhole tells whether no series can add to the list.
+func (w *Worker) isListWhole() bool {
+	if !w.seeksOwn() {
 		return false
 	}
-	for _, i := range chain {
-		if err := w.Reader.AddMetrics(w.named, i, w.spanOf(i), w.memory); err != nil || len(w.named) > known {
-			clear(w.named) // the long way finds which are new, or meets the error again
-			return false
-		}
-	}
-	return true
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.keys) > 0
 }
 
-// hasAllOf tells whether the target's series of a metric would all make one row, which the job has already.
+// hasFixedRows tells whether the list has all that the fixed labels of the target in hand add to it.
+func (w *Worker) hasFixedRows(s *sieves) bool {
+	switch {
+	case w.Function == LabelNames:
+		return !s.isNew(NameLabel) && !slices.ContainsFunc(s.fixed, func(l catalog.Label) bool { return s.isNew(l.Name) })
+	case s.adding != nil:
+		return true
+	}
+	return w.hasAllOf("")
+}
+
+// listTarget adds the series that a source has in part of a day. Any series will do for the rows of its fixed labels.
+func (w *Worker) listTarget(source int, t *listedTarget, span model.Span) (err error) {
+	list := func(metric string) error {
+		_, answers := w.limitsIn(source, metric)
+		if !answers {
+			return nil
+		}
+		w.fix(source)
+		if w.hasAllOf(metric) {
+			return nil
+		}
+		err := w.listMetric(source, metric, span)
+		if err == nil && w.isListWhole() {
+			return series.ErrEnough
+		}
+		return cmp.Or(err, w.ctx.Err())
+	}
+	if !t.hasFixedRows {
+		err = w.Reader.Sift(t.passing, source, span, func(metric string) error {
+			err := list(metric)
+			w.fix(source)
+			t.hasFixedRows = w.hasFixedRows(t.sieves)
+			if err == nil && t.hasFixedRows {
+				return series.ErrEnough
+			}
+			return err
+		})
+	}
+	if err != nil || !t.hasFixedRows || t.adding == nil {
+		return err
+	}
+	return w.Reader.Sift(t.adding, source, span, list)
+}
+
+// hasAllOf tells whether the series of the target in hand would all make one row, which the job has already. Unless a metric is
+// given, that goes for all its series.
 func (w *Worker) hasAllOf(metric string) bool {
-	if w.seeksOwn() {
-		return w.hasKeys()
+	if w.By.AllBut || w.seeksOwn() {
+		return false
 	}
 	w.labels = withLabel(append(w.labels[:0], w.targets.fixed...), NameLabel, metric)
-	if w.By.AllBut || slices.ContainsFunc(w.By.Listed, func(name string) bool { return valueOf(w.labels, name) == "" }) {
+	if slices.ContainsFunc(w.By.Listed, func(name string) bool { return valueOf(w.labels, name) == "" }) {
 		return false
 	}
 	w.key = appendKey(w.key[:0], w.labels, w.By, Names{})
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	has := w.keys[string(w.key)]
-	if has && w.listsMetrics() {
-		w.named[metric] = true
-	}
-	return has
+	return w.has(w.key)
 }
 
-func (w *Worker) listDay(source int, metric string, span model.Span) error {
-	if s := w.Sources[source]; span.Intersect(model.Span{From: s.Start, To: s.End}).Empty() {
+func (w *Worker) listMetric(source int, metric string, span model.Span) error {
+	err := w.open(0, source, metric, span)
+	for t := w.targets.terms[0]; err == nil && t.next < len(t.Lanes); t.next++ {
+		name := t.Lanes[t.next].Name
+		switch {
+		case w.seeksOwn():
+			err = w.meetOwn(&w.Sources[source], t.Series(name))
+		case w.Function == LabelNames:
+			err = w.meetNames(t.Series(name))
+		default:
+			w.setKeyOf(t, name)
+			err = w.meet(w.key)
+		}
+	}
+	return err
+}
+
+// meetOwn gives the answer its one row, if a series is of the kind that is sought.
+func (w *Worker) meetOwn(target *catalog.Source, s scrape.Series) error {
+	label := w.By.Listed[0]
+	if ownKind(target, label, s.Label(label)) != w.Function {
 		return nil
 	}
-	err := w.open(0, source, metric, span)
-	for t := w.targets.terms[0]; err == nil && t.head() != ""; t.next++ {
-		if w.seeksOwn() {
-			err = w.meetOwn(&w.Sources[source], t.head())
-			continue
-		}
-		w.setKey(t.head())
-		if w.Function != LabelNames {
+	w.key = appendLabel(w.key[:0], catalog.Label{Name: label, Value: w.Function})
+	return w.meet(w.key)
+}
+
+func (w *Worker) meetNames(s scrape.Series) (err error) {
+	w.labels = withLabel(catalog.SeriesLabels(w.labels, w.targets.fixed, s), NameLabel, s.Metric())
+	for i := 0; i < len(w.labels) && err == nil; i++ {
+		if name := w.labels[i].Name; !w.named[name] {
+			w.named[name], w.key = true, appendLabel(w.key[:0], catalog.Label{Name: name, Value: name})
 			err = w.meet(w.key)
-			continue
-		}
-		for i := 0; i < len(w.labels) && err == nil; i++ {
-			if name := w.labels[i].Name; !w.named[name] {
-				w.named[name], w.key = true, appendText(appendText(w.key[:0], name), name)
-				err = w.meet(w.key)
-			}
 		}
 	}
 	return err

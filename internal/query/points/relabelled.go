@@ -44,14 +44,14 @@ func (g guise) agreesWith(other guise) bool {
 	})
 }
 
-// sharingSeries cuts a chain into its guises, unless a series may go on from one to another. A list needs no such joint.
+// sharingSeries cuts a chain into its guises, unless a series may go on from one to another.
 func (w *Worker) sharingSeries(chain []int) (parts [][]int) {
 	if len(chain) == 1 {
 		return [][]int{chain}
 	}
 	guises := w.guisesOf(chain)
 	for k, g := range guises {
-		if !w.Lists() && slices.ContainsFunc(guises[:k], g.agreesWith) {
+		if slices.ContainsFunc(guises[:k], g.agreesWith) {
 			return [][]int{chain}
 		}
 		parts = append(parts, g.terms)

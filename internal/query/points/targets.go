@@ -56,15 +56,12 @@ func (w *Worker) addTargets() error {
 		}
 		w.targets.fixedOf, w.targets.failures = nil, nil
 	}()
-	candidates := catalog.CandidatesOf(w.Metrics)
-	if w.seeksOwn() {
-		return w.addOwn(candidates)
+	if w.Lists() {
+		return w.listTargets()
 	}
+	candidates := catalog.CandidatesOf(w.Metrics)
 	for _, terms := range chains(w.Sources, w.MetricName) {
 		for _, chain := range w.sharingSeries(terms) {
-			if w.hasMetricsOf(chain) {
-				continue
-			}
 			w.fix(chain[0])
 			if err := w.addTarget(chain, candidates); err != nil {
 				return err
@@ -103,7 +100,7 @@ func (w *Worker) addTarget(chain []int, candidates func(catalog.Profile) catalog
 		}
 	}
 	for _, metric := range slices.Sorted(maps.Keys(stored)) {
-		if w.Lists() && w.hasAllOf(metric) || !w.Metrics.Pass(metric) {
+		if !w.Metrics.Pass(metric) {
 			continue
 		}
 		if err := w.addMetric(chain, metric, named[metric]); err != nil {
@@ -137,9 +134,6 @@ func (w *Worker) addMetric(terms []int, metric string, unseen bool) error {
 	}
 	if len(chain) == 0 {
 		return nil
-	}
-	if w.Lists() {
-		return w.list(chain, metric)
 	}
 	unseen = unseen && !w.Observed
 	w.targets.repeats = false

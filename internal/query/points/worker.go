@@ -42,7 +42,7 @@ type turn struct {
 	Input
 	ctx   context.Context
 	sheet *sheet
-	named map[string]bool // the names of labels, or else of metrics, that are known to be listed
+	named map[string]bool // the names of labels, or the values of the one label, that are known to be listed
 	out   []byte
 	// paid is the memory that is on the account for out, and paidSamples that for the longest series.
 	paid, paidSamples int64

@@ -96,13 +96,31 @@ func (all *cursors) readNames(c *cursor, most int64, m *meter) error {
 	return nil
 }
 
-// holdNames undoes appendNames.
-func (c *cursor) holdNames() error {
-	n, from := &c.names, &c.ofTable
-	if n.at.end() > c.tableAt+tableHead { // that window must not move
+// packedNames returns the names of the metric as appendNames wrote them.
+func (c *cursor) packedNames() ([]byte, error) {
+	from := &c.ofTable
+	if c.names.at.end() > c.tableAt+tableHead { // that window must not move
 		from = &c.ofNames
 	}
-	b, err := from.read(c.band, n.at, 0)
+	return from.read(c.band, c.names.at, 0)
+}
+
+// eachName visits the names of the metric, in little memory, until that fails.
+func (c *cursor) eachName(visit func(place int, labels []byte) error) error {
+	if c.names.size > longText {
+		return c.streamNames(math.MaxInt, visit)
+	}
+	err := c.holdNames()
+	for i := 0; i < len(c.names.labels) && err == nil; i++ {
+		err = visit(i, c.names.labels[i])
+	}
+	return err
+}
+
+// holdNames undoes appendNames.
+func (c *cursor) holdNames() error {
+	n := &c.names
+	b, err := c.packedNames()
 	switch {
 	case err != nil:
 		return err

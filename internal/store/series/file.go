@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
@@ -17,7 +18,7 @@ import (
 type File struct {
 	from  io.ReaderAt
 	judge func(error) error
-	bands func() ([]band, error)
+	bands func() ([]*band, error)
 }
 
 // band is the samples of some targets of one cohort, metric by metric.
@@ -27,13 +28,15 @@ type band struct {
 	size      int64
 	directory int64 // the size of that, which comes last
 	members   []model.SourceID
+	// vocabulary has the id of that, once it has been read.
+	vocabulary atomic.Pointer[vocabularyID]
 }
 
 // Open reads nothing. Every later error of reading the file passes through judge. It wraps [codec.ErrChecksum],
 // [codec.ErrMalformed], or that of the reader.
 func Open(from io.ReaderAt, annex dayfile.Annex, judge func(error) error) *File {
 	f := &File{from: from, judge: judge}
-	f.bands = sync.OnceValues(func() ([]band, error) { return f.parse(annex) })
+	f.bands = sync.OnceValues(func() ([]*band, error) { return f.parse(annex) })
 	return f
 }
 
@@ -46,10 +49,10 @@ func (b *band) append(contents []byte) []byte {
 	return contents
 }
 
-func (f *File) parse(annex dayfile.Annex) (bands []band, _ error) {
+func (f *File) parse(annex dayfile.Annex) (bands []*band, _ error) {
 	r, at := codec.Reader{B: annex.Contents}, annex.Offset
 	for len(r.B) > 0 {
-		b := band{file: f, at: at, size: int64(r.Int(int(annex.Size)))}
+		b := &band{file: f, at: at, size: int64(r.Int(int(annex.Size)))}
 		b.directory = int64(r.Int(int(b.size)))
 		b.members = make([]model.SourceID, r.Int(mostMembers))
 		var id model.SourceID
@@ -71,8 +74,7 @@ func (f *File) parse(annex dayfile.Annex) (bands []band, _ error) {
 // find returns the band that has a target, or nil, and the target's place in it.
 func (f *File) find(id model.SourceID) (_ *band, member int, _ error) {
 	bands, err := f.bands()
-	for i := range bands {
-		b := &bands[i]
+	for _, b := range bands {
 		if id < b.members[0] || id > b.members[len(b.members)-1] {
 			continue
 		}
@@ -105,8 +107,7 @@ func (f *File) Sound(ids []model.SourceID, failed func(error) error) ([]model.So
 	if err != nil {
 		return nil, failed(err) // nothing tells which sources are targets
 	}
-	for i := range bands {
-		b := &bands[i]
+	for _, b := range bands {
 		err := b.eachPiece(func([]byte) {})
 		if err == nil {
 			continue

@@ -71,10 +71,10 @@ func (s *Samples) AddLevels(batch *Batch) (ok bool, err error) {
 	l.Batch, l.Samples, l.unmet, s.Chains = batch, s, l.unmet[:0], s.Chains[:0]
 	defer func() { l.Batch = nil }()
 	for i := 0; i < len(batch.Files) && err == nil; i++ {
-		var bands []band
+		var bands []*band
 		bands, err = batch.Files[i].bands()
 		for k := 0; k < len(bands) && err == nil; k++ {
-			err = l.addBand(&bands[k], batch.Files[i:i+1])
+			err = l.addBand(bands[k], batch.Files[i:i+1])
 		}
 	}
 	for k := 0; k < len(batch.IDs) && batch.Head != nil && err == nil; k++ {

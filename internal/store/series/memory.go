@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"sync/atomic"
+
+	"github.com/lacuna-archive/lacuna/model/sizedcache"
 )
 
 // A few stored bytes may unpack to megabytes of series. So whoever unpacks them first takes their size from a [Room] or
@@ -11,15 +13,18 @@ import (
 
 // Room is what the shards of a node share for unpacked series, outside requests. Nil has no limits.
 type Room struct {
-	free atomic.Int64 // for dictionaries
+	free         atomic.Int64 // for dictionaries
+	vocabularies *sizedcache.Cache[vocabularyID, *vocabulary]
 	// Each is held by one job at a time: the check of a long list, the rewriting of files, and any other work on many series.
 	check, rewrite, work chan struct{}
 }
 
-// NewRoom returns one in which the dictionaries of heads may take so many bytes.
+// NewRoom returns one in which the dictionaries of heads and the vocabularies of bands may take so many bytes.
 func NewRoom(bytes int64) *Room {
 	r := &Room{check: make(chan struct{}, 1), rewrite: make(chan struct{}, 1), work: make(chan struct{}, 1)}
-	r.free.Store(bytes)
+	share := bytes / 32
+	r.vocabularies = sizedcache.New[vocabularyID, *vocabulary](share)
+	r.free.Store(bytes - share)
 	return r
 }
 

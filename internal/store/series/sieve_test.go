@@ -10,7 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
-func TestASieveFindsTheSameValuesWhereverSeriesAreKept(t *testing.T) {
+func TestASieveOffersTheSameMetricsWhereverSeriesAreKept(t *testing.T) {
 	all := []scrape.Series{
 		"bare\xff", "lookalike\xffsubsite\xffayr\xffunit\xffsite\xff", "one\xffcpu\xff0\xffsite\xffayr\xff", "one\xffcpu\xff1\xffsite\xffayr\xff",
 		"some\xff", "some\xffsite\xffbern\xff", "two\xffsite\xffayr\xff", "two\xffsite\xffbern\xff", "wide\xffsite\xffayr\xff",
@@ -27,30 +27,36 @@ func TestASieveFindsTheSameValuesWhereverSeriesAreKept(t *testing.T) {
 	head, _ := (*Head)(nil).With(new(Dictionary), &run)
 	packed, _ := (*Head)(nil).With(&Dictionary{Room: NewRoom(0)}, &run)
 	places := map[string]Stored{"head": {Head: head}, "packed head": {Head: packed}, "file": {Files: []*File{fileOf(t, []Stored{{Head: head}})}}}
+	room := NewRoom(64 << 20)
 	for _, test := range []struct {
-		metric, ignored string
-		want            Values
+		metrics []string
+		site    string
+		want    string
 	}{
-		{"absent", "", Values{}},
-		{"bare", "", Values{Lacking: true}},
-		{"lookalike", "", Values{Lacking: true}},
-		{"one", "", Values{One: "ayr"}},
-		{"some", "", Values{Lacking: true, One: "bern"}},
-		{"two", "", Values{One: "ayr", Several: true}},
-		{"two", "ayr", Values{One: "bern"}},
-		{"wide", "", Values{Lacking: true, One: "ayr"}},
+		{nil, "ayr", "one two wide"}, {nil, "bern", "some two"}, {nil, "troon", ""}, {[]string{"absent", "bare", "two"}, "ayr", "two"},
+		{nil, "", "bare lookalike some wide"},
 	} {
 		for place, stored := range places {
-			for _, s := range []*Sieve{
-				{Metrics: []string{test.metric}}, {Takes: func(metric string) bool { return strings.HasPrefix(metric, test.metric) }},
-			} {
-				s.Label, s.Counts = "site", func(one scrape.Series) bool { return one.Label("site") != test.ignored }
-				for range 2 {
-					got, err := s.Values(stored, model.Always)
-					if got != test.want || err != nil {
-						t.Errorf("%+v in a %s gives %+v, %v", test, place, got, err)
-					}
+			isWanted := true
+			s := &Sieve{
+				Metrics:     test.metrics,
+				Takes:       func(metric string) bool { return test.metrics == nil || slices.Contains(test.metrics, metric) },
+				TakesLabels: func(names []string) bool { return test.site == "" || slices.Contains(names, "site") },
+				Wants:       func(one scrape.Series) bool { return isWanted && one.Label("site") == test.site },
+			}
+			sift := func(end error) string {
+				var got []string
+				err := s.Sift(stored, model.Always, room, func(metric string) error { got = append(got, metric); return end })
+				if err != nil {
+					t.Fatal(err)
 				}
+				return strings.Join(got, " ")
+			}
+			first, _, _ := strings.Cut(test.want, " ")
+			got := []string{sift(ErrEnough), sift(nil), sift(nil)}
+			isWanted = false
+			if !slices.Equal(append(got, sift(nil)), []string{first, test.want, test.want, ""}) {
+				t.Errorf("%+v in a %s gives %q", test, place, got)
 			}
 		}
 	}
