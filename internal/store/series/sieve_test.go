@@ -61,3 +61,20 @@ func TestASieveOffersTheSameMetricsWhereverSeriesAreKept(t *testing.T) {
 		}
 	}
 }
+
+func TestBandsShareAVocabularyOnlyIfTheirLabelsAreTheSame(t *testing.T) {
+	room := NewRoom(64 << 20)
+	for i, label := range []string{"cpu", "site", "cpu", "site"} {
+		s, err := scrape.New(scrape.Sample{Series: scrape.Series(fmt.Sprintf("x\xff%s\xff%d\xff", label, i))})
+		if err != nil {
+			t.Fatal(err)
+		}
+		head, _ := (*Head)(nil).With(new(Dictionary), &model.Fact{Period: 1, Step: 1, Values: []float64{0}, Scrapes: []scrape.Scrape{s}})
+		sieve := Sieve{Takes: func(string) bool { return true }, TakesLabels: func(names []string) bool { return names[0] == "site" }}
+		offered := false
+		err = sieve.Sift(Stored{Files: []*File{fileOf(t, []Stored{{Head: head}})}}, model.Always, room, func(string) error { offered = true; return nil })
+		if err != nil || offered != (label == "site") {
+			t.Errorf("band %d with the label %s is offered: %t (%v)", i, label, offered, err)
+		}
+	}
+}
