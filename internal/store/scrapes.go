@@ -48,6 +48,16 @@ func (r *Reader) Samples(s *series.Samples, i int, span model.Span, want func(na
 	return s.Open(stored, span, want)
 }
 
+// List is [series.Samples.List] for source i.
+func (r *Reader) List(s *series.Samples, i int, span model.Span, visit func(name int32) error) error {
+	span = r.shown(i, span).Intersect(r.span)
+	stored, err := r.stored(i, span)
+	if err != nil {
+		return err
+	}
+	return r.shard.note(s.List(stored, span, visit))
+}
+
 // Sift is [series.Sieve.Sift] for source i. The visitor may use the reader.
 func (r *Reader) Sift(s *series.Sieve, i int, span model.Span, visit func(metric string) error) error {
 	span = r.shown(i, span).Intersect(r.span)

@@ -14,6 +14,11 @@ func (r *Reader) Samples(s *Samples, i int, span model.Span, want func(name int3
 	return r.store.Samples(s, i, span, want)
 }
 
+// List visits the series that Samples would open: see [series.Samples.List].
+func (r *Reader) List(s *Samples, i int, span model.Span, visit func(name int32) error) error {
+	return r.store.List(s, i, span, visit)
+}
+
 // Sift visits the metrics in which target i may have a series of interest in a span: see [series.Sieve].
 func (r *Reader) Sift(s *series.Sieve, i int, span model.Span, visit func(metric string) error) error {
 	return r.store.Sift(s, i, span, visit)

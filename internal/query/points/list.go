@@ -3,7 +3,9 @@ package points
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
@@ -73,7 +75,8 @@ func (w *Worker) hasFixedRows(s *sieves) bool {
 	case s.adding != nil:
 		return true
 	}
-	return w.hasAllOf("")
+	_, has := w.oneRowOf("")
+	return has
 }
 
 // listTarget adds the series that a source has in part of a day. Any series will do for the rows of its fixed labels.
@@ -83,15 +86,11 @@ func (w *Worker) listTarget(source int, t *listedTarget, span model.Span) (err e
 		if !answers {
 			return nil
 		}
-		w.fix(source)
-		if w.hasAllOf(metric) {
-			return nil
-		}
 		err := w.listMetric(source, metric, span)
 		if err == nil && w.isListWhole() {
 			return series.ErrEnough
 		}
-		return cmp.Or(err, w.ctx.Err())
+		return err
 	}
 	if !t.hasFixedRows {
 		err = w.Reader.Sift(t.passing, source, span, func(metric string) error {
@@ -110,35 +109,52 @@ func (w *Worker) listTarget(source int, t *listedTarget, span model.Span) (err e
 	return w.Reader.Sift(t.adding, source, span, list)
 }
 
-// hasAllOf tells whether the series of the target in hand would all make one row, which the job has already. Unless a metric is
-// given, that goes for all its series.
-func (w *Worker) hasAllOf(metric string) bool {
+// oneRowOf tells whether the series of a metric in the target in hand would all make one row, and whether the job has that already.
+// Without a metric, it goes for all the target's series.
+func (w *Worker) oneRowOf(metric string) (isOneRow, has bool) {
 	if w.By.AllBut || w.seeksOwn() {
-		return false
+		return false, false
 	}
 	w.labels = withLabel(append(w.labels[:0], w.targets.fixed...), NameLabel, metric)
 	if slices.ContainsFunc(w.By.Listed, func(name string) bool { return valueOf(w.labels, name) == "" }) {
-		return false
+		return false, false
 	}
 	w.key = appendKey(w.key[:0], w.labels, w.By, Names{})
-	return w.has(w.key)
+	return true, w.has(w.key)
 }
 
+// listMetric adds the series that a source has of a metric in a span.
 func (w *Worker) listMetric(source int, metric string, span model.Span) error {
-	err := w.open(0, source, metric, span)
-	for t := w.targets.terms[0]; err == nil && t.next < len(t.Lanes); t.next++ {
-		name := t.Lanes[t.next].Name
-		switch {
-		case w.seeksOwn():
-			err = w.meetOwn(&w.Sources[source], t.Series(name))
-		case w.Function == LabelNames:
-			err = w.meetNames(t.Series(name))
-		default:
-			w.setKeyOf(t, name)
-			err = w.meet(w.key)
-		}
+	w.fix(source)
+	isOneRow, has := w.oneRowOf(metric)
+	if has {
+		return nil
 	}
-	return err
+	t := w.termFor(0, source, metric)
+	var met time.Duration
+	err := w.Reader.List(&t.Samples, source, span, func(name int32) (err error) {
+		met++
+		switch {
+		case !w.wants(t, name):
+			return nil
+		case w.seeksOwn():
+			return w.meetOwn(&w.Sources[source], t.Series(name))
+		case !t.isFirstListing(name, source):
+			return nil
+		case w.Function == LabelNames:
+			return w.meetNames(t.Series(name))
+		}
+		w.setKeyOf(t, name)
+		err = w.meet(w.key)
+		if err == nil && isOneRow {
+			return series.ErrEnough
+		}
+		return err
+	})
+	if errors.Is(err, series.ErrEnough) {
+		err = nil
+	}
+	return cmp.Or(err, w.ctx.Err(), w.spend(seriesCost+met*windowCost))
 }
 
 // meetOwn gives the answer its one row, if a series is of the kind that is sought.

@@ -25,6 +25,8 @@ type verdict struct {
 	// The series' labels are kept[from:to], once labelled is set.
 	labelled bool
 	from, to int32
+	// listedFor is one more than the source for which a list has last taken the series.
+	listedFor int32
 }
 
 func (j *judged) forget() {
@@ -63,6 +65,14 @@ func (w *Worker) wants(t *term, name int32) bool {
 	}
 	w.labels = catalog.SeriesLabels(w.labels, w.targets.fixed, s)
 	return w.ctx.Err() == nil && t.tests.MatchLabels(w.labels)
+}
+
+// isFirstListing tells whether a series has not just been listed for the same source, and notes that it is now.
+func (j *judged) isFirstListing(name int32, source int) bool {
+	v := &j.verdicts[name]
+	isFirst := v.listedFor != int32(source)+1
+	v.listedFor = int32(source) + 1
+	return isFirst
 }
 
 // mostKept is how many labels a term remembers.

@@ -191,8 +191,8 @@ func (w *Worker) givesWay(tail, other int) bool {
 	return max(a.Start, b.Start) < min(a.End, b.End) && (other < tail || !w.isTail(other))
 }
 
-// open has term k find the series of a source that match.
-func (w *Worker) open(k, source int, metric string, span model.Span) error {
+// termFor returns term k, ready for a metric of a source.
+func (w *Worker) termFor(k, source int, metric string) *term {
 	if k == len(w.targets.terms) {
 		w.targets.terms = append(w.targets.terms, new(term))
 		w.targets.terms[k].reset(metric)
@@ -207,6 +207,12 @@ func (w *Worker) open(k, source int, metric string, span model.Span) error {
 	t.next, t.Memory = 0, w.memory
 	w.fix(source)
 	t.turnTo(w.targets.fixed, w.Matchers)
+	return t
+}
+
+// open has term k find the series of a source that match.
+func (w *Worker) open(k, source int, metric string, span model.Span) error {
+	t := w.termFor(k, source, metric)
 	var met time.Duration
 	err := w.Reader.Samples(&t.Samples, source, span, func(name int32) bool {
 		met++

@@ -120,13 +120,17 @@ func (s *Samples) Open(from Stored, span model.Span, want func(name int32) bool)
 }
 
 func (s *Samples) openOwn(from Stored, span model.Span) error {
-	s.cursors.nextTurn(keptCursors)
-	if from.Head != s.lastHead || span != s.lastSpan {
-		s.unpacked.forget(&s.meter)
-		s.lastHead, s.lastSpan = from.Head, span
-	}
-	s.Times, s.Hours, s.Lanes = nil, nil, s.Lanes[:0]
+	s.beginTarget(from.Head, span)
 	return s.own.open(from, span, &s.cursors)
+}
+
+func (s *Samples) beginTarget(head *Head, span model.Span) {
+	s.cursors.nextTurn(keptCursors)
+	if head != s.lastHead || span != s.lastSpan {
+		s.unpacked.forget(&s.meter)
+		s.lastHead, s.lastSpan = head, span
+	}
+	s.Times, s.Hours, s.Lanes, s.stretches = nil, nil, s.Lanes[:0], s.stretches[:0]
 }
 
 func (s *Samples) note(err error) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -28,7 +29,7 @@ type Sieve struct {
 	room   *Room
 	visit  func(metric string) error
 	files  []*File
-	cursor cursor
+	cursor *cursor // from the pool, once it is needed
 	// visited has the metrics of the target in hand.
 	visited map[string]bool
 	bands   map[*band]*siftedBand
@@ -61,7 +62,15 @@ func (s *Sieve) ForgetBands() {
 }
 
 // Close gives back the memory that the sieve has reserved.
-func (s *Sieve) Close() { s.release() }
+func (s *Sieve) Close() {
+	s.release()
+	if c := s.cursor; c != nil && c.counted <= meterStep {
+		c.band, c.counted, s.cursor = nil, 0, nil
+		sieveCursors.Put(c)
+	}
+}
+
+var sieveCursors = sync.Pool{New: func() any { return new(cursor) }}
 
 // Sift visits, once each, the metrics in which a target may have a wanted series in a span. The room keeps vocabularies.
 func (s *Sieve) Sift(from Stored, span model.Span, room *Room, visit func(metric string) error) (err error) {
@@ -242,7 +251,10 @@ func (s *Sieve) takes(m *siftedMetric) bool {
 
 // open has the cursor read a band, unless it does.
 func (s *Sieve) open(b *band) error {
-	c := &s.cursor
+	if s.cursor == nil {
+		s.cursor = sieveCursors.Get().(*cursor)
+	}
+	c := s.cursor
 	if c.band == b {
 		return nil
 	}
@@ -264,12 +276,11 @@ func (s *Sieve) siftMetric(b *band, m *siftedMetric) (bool, error) {
 	case m.sample != "" && s.wants(m.sample), s.Wants == nil && s.Metrics == nil:
 		return true, nil
 	}
-	c, prefix := &s.cursor, m.name+prefixEnd
-	err := s.open(b)
+	prefix, err := m.name+prefixEnd, s.open(b)
 	if err == nil {
-		err = c.turnTo(prefix)
+		err = s.cursor.turnTo(prefix)
 	}
-	if err != nil || !c.hasMetric {
+	if err != nil || !s.cursor.hasMetric {
 		return false, err
 	}
 	if s.Wants == nil {
@@ -294,7 +305,7 @@ func (s *Sieve) siftMetric(b *band, m *siftedMetric) (bool, error) {
 // siftNames visits the series of the cursor's metric until that fails. It passes over them if the same have all been visited before.
 func (s *Sieve) siftNames(prefix string, visit func(place int, labels []byte) error) error {
 	const mostDull = 1 << 12
-	c := &s.cursor
+	c := s.cursor
 	if c.names.size > longText {
 		return c.eachName(visit)
 	}
