@@ -30,8 +30,9 @@ type Job struct {
 	mu       sync.Mutex
 	finished int // tasks
 	// keys has those of the groups so far, and sheets the tallies that no task is adding to.
-	keys   map[string]bool
-	sheets []*sheet
+	keys     map[string]bool
+	sheets   []*sheet
+	siftings []*sifting // that no task has
 	// lastKey, once a list has been cut, is the last that it can have.
 	lastKey []byte
 }

@@ -23,14 +23,8 @@ type listedTarget struct {
 
 // listTargets adds the labels of the task's series, a day at a time and the latest first.
 func (w *Worker) listTargets() error {
-	targets, classes := make([]listedTarget, len(w.Sources)), map[string]*sieves{}
-	eachSieve := func(do func(*series.Sieve)) {
-		for _, s := range classes {
-			s.each(do)
-		}
-	}
-	defer eachSieve((*series.Sieve).Close)
-	var class []byte
+	targets, sifting := make([]listedTarget, len(w.Sources)), w.takeSifting()
+	defer sifting.giveBack()
 	for _, day := range slices.Backward(w.Reader.Days()) {
 		for i := 0; i < len(targets) && !w.isListWhole(); i++ {
 			s, t := &w.Sources[i], &targets[i]
@@ -39,12 +33,7 @@ func (w *Worker) listTargets() error {
 				continue
 			}
 			if t.sieves == nil {
-				w.fix(i)
-				class = w.classOf(class[:0], s)
-				if classes[string(class)] == nil {
-					classes[string(class)] = w.newSieves(s)
-				}
-				t.sieves = classes[string(class)]
+				t.sieves = sifting.sievesOf(i)
 				t.hasFixedRows = w.hasFixedRows(t.sieves)
 			}
 			err := cmp.Or(w.listTarget(i, t, span), w.ctx.Err())
@@ -52,7 +41,7 @@ func (w *Worker) listTargets() error {
 				return err
 			}
 		}
-		eachSieve((*series.Sieve).ForgetBands)
+		sifting.eachSieve((*series.Sieve).ForgetBands)
 	}
 	return nil
 }
@@ -86,7 +75,7 @@ func (w *Worker) listTarget(source int, t *listedTarget, span model.Span) (err e
 		if !answers {
 			return nil
 		}
-		err := w.listMetric(source, metric, span)
+		err := w.listMetric(t.sifting, source, metric, span)
 		if err == nil && w.isListWhole() {
 			return series.ErrEnough
 		}
@@ -124,7 +113,7 @@ func (w *Worker) oneRowOf(metric string) (isOneRow, has bool) {
 }
 
 // listMetric adds the series that a source has of a metric in a span.
-func (w *Worker) listMetric(source int, metric string, span model.Span) error {
+func (w *Worker) listMetric(s *sifting, source int, metric string, span model.Span) error {
 	w.fix(source)
 	isOneRow, has := w.oneRowOf(metric)
 	if has {
@@ -142,7 +131,7 @@ func (w *Worker) listMetric(source int, metric string, span model.Span) error {
 		case !t.isFirstListing(name, source):
 			return nil
 		case w.Function == LabelNames:
-			return w.meetNames(t.Series(name))
+			return s.meetNames(t.Series(name))
 		}
 		w.setKeyOf(t, name)
 		err = w.meet(w.key)
@@ -167,12 +156,12 @@ func (w *Worker) meetOwn(target *catalog.Source, s scrape.Series) error {
 	return w.meet(w.key)
 }
 
-func (w *Worker) meetNames(s scrape.Series) (err error) {
-	w.labels = withLabel(catalog.SeriesLabels(w.labels, w.targets.fixed, s), NameLabel, s.Metric())
+func (s *sifting) meetNames(one scrape.Series) (err error) {
+	w := s.w
+	w.labels = withLabel(catalog.SeriesLabels(w.labels, w.targets.fixed, one), NameLabel, one.Metric())
 	for i := 0; i < len(w.labels) && err == nil; i++ {
-		if name := w.labels[i].Name; !w.named[name] {
-			w.named[name], w.key = true, appendLabel(w.key[:0], catalog.Label{Name: name, Value: name})
-			err = w.meet(w.key)
+		if name := w.labels[i].Name; s.isNew(name) {
+			err = w.meet(appendLabel(w.key[:0], catalog.Label{Name: name, Value: name}))
 		}
 	}
 	return err

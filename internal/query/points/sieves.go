@@ -13,9 +13,59 @@ import (
 // Most series would add nothing to a list, since others have given their rows already. So a target's series are listed only in the
 // metrics that a sieve lets through. A sieve errs on the side of letting through, so it changes no answer.
 
+// sifting is what the sieves of a job have learnt. One task at a time has it, and passes it on, since other shards have much the same series.
+type sifting struct {
+	w       *Worker
+	classes map[string]*sieves
+	// listed has some of the names of labels, or of the values of the one label, that the list is known to have.
+	listed map[string]bool
+}
+
+// takeSifting returns one that no other task has.
+func (w *Worker) takeSifting() (s *sifting) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s = &sifting{classes: map[string]*sieves{}, listed: map[string]bool{}}
+	if n := len(w.siftings) - 1; n >= 0 {
+		s, w.siftings = w.siftings[n], w.siftings[:n]
+	}
+	s.w = w
+	return s
+}
+
+func (s *sifting) giveBack() {
+	s.eachSieve((*series.Sieve).Rest)
+	j := s.w.Job
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.siftings = append(j.siftings, s)
+}
+
+func (s *sifting) eachSieve(do func(*series.Sieve)) {
+	for _, class := range s.classes {
+		do(class.passing)
+		if class.adding != nil {
+			do(class.adding)
+		}
+	}
+}
+
+// sievesOf returns the sieves for a target.
+func (s *sifting) sievesOf(source int) *sieves {
+	w, target := s.w, &s.w.Sources[source]
+	w.fix(source)
+	w.key = w.classOf(w.key[:0], target)
+	class := s.classes[string(w.key)]
+	if class == nil {
+		class = s.newSieves(target)
+		s.classes[string(w.key)] = class
+	}
+	return class
+}
+
 // sieves are for the targets that fix labels of the same names.
 type sieves struct {
-	w *Worker
+	*sifting
 	// fixed has those labels, with a value that no series has.
 	fixed []catalog.Label
 	// tests are the matchers on other labels.
@@ -23,7 +73,6 @@ type sieves struct {
 	// passing lets through the series that may pass the matchers. adding lets through only those whose own labels may add a row too.
 	// It is nil if the question's rows cannot be told apart in that way.
 	passing, adding *series.Sieve
-	labels          []catalog.Label
 }
 
 // classOf appends a text that is the same for the targets which can share their sieves. The worker has fixed the target.
@@ -38,26 +87,26 @@ func (w *Worker) classOf(b []byte, target *catalog.Source) []byte {
 }
 
 // newSieves returns the sieves for the class of a target, which the worker has fixed.
-func (w *Worker) newSieves(target *catalog.Source) *sieves {
-	s := &sieves{w: w, fixed: slices.Clone(w.targets.fixed)}
-	for i := range s.fixed {
-		s.fixed[i].Value = "\xff"
+func (s *sifting) newSieves(target *catalog.Source) *sieves {
+	q, c := s.w.Question, &sieves{sifting: s, fixed: slices.Clone(s.w.targets.fixed)}
+	for i := range c.fixed {
+		c.fixed[i].Value = "\xff"
 	}
-	s.tests = slices.DeleteFunc(slices.Clone(w.Matchers), func(m *catalog.Matcher) bool { return valueOf(s.fixed, m.Name) != "" })
-	s.passing = s.newSieve(nil, nil)
+	c.tests = slices.DeleteFunc(slices.Clone(q.Matchers), func(m *catalog.Matcher) bool { return valueOf(c.fixed, m.Name) != "" })
+	c.passing = c.newSieve(nil, nil)
 	switch {
-	case w.seeksOwn():
-		s.adding = s.newSieve(nil, func(one scrape.Series) bool { return w.mayBeSought(target, one) })
-	case w.Function == LabelNames:
-		s.adding = s.newSieve(s.mayAddNames, s.addsNames)
-	case w.By.AllBut || len(w.By.Listed) != 1 || valueOf(s.fixed, w.By.Listed[0]) != "":
-	case w.By.Listed[0] == NameLabel:
-		s.adding = s.newSieve(nil, nil)
-		s.adding.Takes = func(metric string) bool { return s.isNew(metric) && w.Metrics.Pass(metric) }
+	case q.seeksOwn():
+		c.adding = c.newSieve(nil, func(one scrape.Series) bool { return q.mayBeSought(target, one) })
+	case q.Function == LabelNames:
+		c.adding = c.newSieve(c.mayAddNames, c.addsNames)
+	case q.By.AllBut || len(q.By.Listed) != 1 || valueOf(c.fixed, q.By.Listed[0]) != "":
+	case q.By.Listed[0] == NameLabel:
+		c.adding = c.newSieve(nil, nil)
+		c.adding.Takes = func(metric string) bool { return c.isNew(metric) && q.Metrics.Pass(metric) }
 	default:
-		s.adding = s.newSieve(s.mayAddValue, func(one scrape.Series) bool { return mayGive(one, w.By.Listed[0], s.isNew) })
+		c.adding = c.newSieve(c.mayAddValue, func(one scrape.Series) bool { return mayGive(one, q.By.Listed[0], c.isNew) })
 	}
-	return s
+	return c
 }
 
 // newSieve returns a sieve for the series that may pass the matchers, and any further tests.
@@ -79,13 +128,6 @@ func (s *sieves) newSieve(takesLabels func([]string) bool, wants func(scrape.Ser
 		return (takesLabels == nil || takesLabels(names)) && !slices.ContainsFunc(s.tests, fails)
 	}
 	return sieve
-}
-
-func (s *sieves) each(do func(*series.Sieve)) {
-	do(s.passing)
-	if s.adding != nil {
-		do(s.adding)
-	}
 }
 
 // unexported returns the name that a label may have had before it was overruled.
@@ -116,9 +158,9 @@ func mayGive(s scrape.Series, label string, passes func(value string) bool) bool
 }
 
 // isNew tells whether the list lacks a name, or a value of its one label.
-func (s *sieves) isNew(text string) bool {
+func (s *sifting) isNew(text string) bool {
 	w := s.w
-	if w.named[text] {
+	if s.listed[text] {
 		return false
 	}
 	l := catalog.Label{Name: text, Value: text}
@@ -129,9 +171,9 @@ func (s *sieves) isNew(text string) bool {
 	if !w.has(w.key) {
 		return true
 	}
-	const mostNamed, longest = 1 << 12, 256
-	if len(w.named) < mostNamed && len(text) <= longest {
-		w.named[strings.Clone(text)] = true
+	const mostListed, longest = 1 << 12, 256
+	if len(s.listed) < mostListed && len(text) <= longest {
+		s.listed[strings.Clone(text)] = true
 	}
 	return false
 }
@@ -149,8 +191,16 @@ func (s *sieves) mayBeRenamed(name string) bool {
 }
 
 func (s *sieves) addsNames(one scrape.Series) bool {
-	s.labels = catalog.SeriesLabels(s.labels, s.fixed, one)
-	return slices.ContainsFunc(s.labels, func(l catalog.Label) bool { return s.isNew(l.Name) })
+	for name := range one.Labels() {
+		if s.mayBeRenamed(name) {
+			all := catalog.SeriesLabels(nil, s.fixed, one)
+			return slices.ContainsFunc(all, func(l catalog.Label) bool { return s.isNew(l.Name) })
+		}
+		if s.isNew(name) {
+			return true
+		}
+	}
+	return false
 }
 
 // seeksOwn tells whether the question is whether any series has a certain kind of value of its own for a fixed label.

@@ -42,7 +42,6 @@ type turn struct {
 	Input
 	ctx   context.Context
 	sheet *sheet
-	named map[string]bool // the names of labels, or the values of the one label, that are known to be listed
 	out   []byte
 	// paid is the memory that is on the account for out, and paidSamples that for the longest series.
 	paid, paidSamples int64
@@ -62,7 +61,7 @@ type Input struct {
 
 // Run appends the rows that a task completes.
 func (w *Worker) Run(ctx context.Context, out []byte, j *Job, in Input) ([]byte, error) {
-	w.turn = turn{Job: j, Input: in, ctx: ctx, sheet: j.takeSheet(), named: map[string]bool{}, out: out}
+	w.turn = turn{Job: j, Input: in, ctx: ctx, sheet: j.takeSheet(), out: out}
 	defer func() {
 		j.memory.Shrink(w.paid + w.paidSamples + w.paidLanes)
 		w.turn = turn{}

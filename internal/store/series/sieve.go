@@ -61,11 +61,21 @@ func (s *Sieve) ForgetBands() {
 	s.bandBytes = 0
 }
 
-// Close gives back the memory that the sieve has reserved.
-func (s *Sieve) Close() {
-	s.release()
-	if c := s.cursor; c != nil && c.counted <= meterStep {
-		c.band, c.counted, s.cursor = nil, 0, nil
+// Rest lets go of all files and heads. The sieve still knows which names it has turned down, and their memory stays reserved.
+func (s *Sieve) Rest() {
+	s.ForgetBands()
+	for _, dull := range s.dullSeries {
+		s.free(len(dull))
+	}
+	clear(s.dullSeries)
+	c := s.cursor
+	s.cursor, s.files, s.visit = nil, nil, nil
+	if c == nil {
+		return
+	}
+	s.free(c.counted)
+	if c.counted <= meterStep {
+		c.band, c.counted = nil, 0
 		sieveCursors.Put(c)
 	}
 }
