@@ -27,7 +27,12 @@ func (s *Slice) Targets() []Source {
 // Fixed returns the labels that all series of a target have, sorted by name: the site, the machine, the machine's labels
 // and its own.
 func (s Source) Fixed() []Label {
-	fixed := append(make([]Label, 0, 2+len(s.Machine.Labels)+len(s.Target.Labels)), s.Machine.Labels...)
+	return s.FixedIn(make([]Label, 0, 2+len(s.Machine.Labels)+len(s.Target.Labels)))
+}
+
+// FixedIn is [Source.Fixed] in the memory of dst.
+func (s Source) FixedIn(dst []Label) []Label {
+	fixed := append(dst[:0], s.Machine.Labels...)
 	fixed = slices.DeleteFunc(fixed, func(l Label) bool { return s.Target.keepsOwn(l.Name) })
 	fixed = withLabel(withLabel(fixed, Label{MachineLabel, s.Machine.Name}), Label{SiteLabel, s.Machine.Site})
 	for _, l := range s.Target.Labels {

@@ -65,7 +65,7 @@ func (in selection) inService(all []catalog.Selected) iter.Seq[*catalog.Source] 
 }
 
 // eachSelection visits that of each of the request's selectors, or of all sources if it has none.
-func (s *server) eachSelection(r *http.Request, visit func(selection) error) error {
+func (s *lookUp) eachSelection(r *http.Request, visit func(selection) error) error {
 	f := &form{Values: r.Form}
 	start, end := f.time("start", math.MinInt64), f.time("end", math.MaxInt64)
 	if f.err != nil {
@@ -75,18 +75,17 @@ func (s *server) eachSelection(r *http.Request, visit func(selection) error) err
 	if err != nil {
 		return err
 	}
-	snapshot, err := s.Inventory.Refresh(r.Context())
 	for i := 0; i < len(selectors) && err == nil; i++ {
-		in := selection{selectors[i], snapshot, model.Span{From: start, To: end}}
+		in := selection{selectors[i], s.snapshot, model.Span{From: start, To: end}}
 		if err = s.useOwnLabels(r, in); err == nil {
 			err = visit(in)
 		}
 	}
-	return err
+	return cmp.Or(s.confirm(r), err)
 }
 
 // useOwnLabels points the matchers of a selection that evidently mean a series' own label at the exported one, as a query does.
-func (s *server) useOwnLabels(r *http.Request, in selection) error {
+func (s *lookUp) useOwnLabels(r *http.Request, in selection) error {
 	span := model.Span{From: max(in.during.From, 0), To: min(in.during.To, s.Now().UnixMilli()+model.Day) + 1}
 	overruled, err := s.Archive.OverruledMatchers(r.Context(), query.SeriesChoice{Asker: s.asker(r), Names: in.Names, Matchers: in.Machines, Span: span})
 	for _, i := range overruled {
@@ -99,7 +98,7 @@ func (s *server) useOwnLabels(r *http.Request, in selection) error {
 }
 
 // eachDeclared visits the streams and the targets of each selection. Targets come without a metric.
-func (s *server) eachDeclared(r *http.Request, visit visitor) error {
+func (s *lookUp) eachDeclared(r *http.Request, visit visitor) error {
 	return s.eachSelection(r, func(in selection) error {
 		targets, err := s.Archive.Targets(r.Context(), s.asker(r), in.snapshot, in.Names, in.Machines)
 		if err := cmp.Or(err, visit("", in.inService(targets))); err != nil {
@@ -110,7 +109,7 @@ func (s *server) eachDeclared(r *http.Request, visit visitor) error {
 }
 
 // eachSeries visits the streams of each selection, and lists the series of its targets.
-func (s *server) eachSeries(r *http.Request, stored listing, visit visitor) error {
+func (s *lookUp) eachSeries(r *http.Request, stored listing, visit visitor) error {
 	return s.eachSelection(r, func(in selection) error {
 		if err := s.listStored(r, in, stored); err != nil {
 			return err
@@ -120,7 +119,10 @@ func (s *server) eachSeries(r *http.Request, stored listing, visit visitor) erro
 }
 
 // eachStream visits those of a selection. Each metric is a task in the asker's share of the cores.
-func (s *server) eachStream(r *http.Request, in selection, visit visitor) error {
+func (s *lookUp) eachStream(r *http.Request, in selection, visit visitor) error {
+	if err := s.confirm(r); err != nil {
+		return err
+	}
 	metrics := in.snapshot.Metrics()
 	if only := in.Metric(); only != "" {
 		metrics = []string{only}
@@ -171,7 +173,7 @@ func parseSelectors(ctx context.Context, texts []string) ([]expr.Selector, error
 }
 
 // distinct answers with the strings that pick finds in the matching streams, and the values that targets list.
-func (s *server) distinct(
+func (s *lookUp) distinct(
 	r *http.Request, stored listing, pick func(found map[string]bool, metric string, m *catalog.Machine),
 ) (reply, error) {
 	limit, err := limitOf(r)
@@ -200,14 +202,14 @@ func (s *server) distinct(
 	return answer, err
 }
 
-func (s *server) labelNames(r *http.Request) (reply, error) {
+func (s *lookUp) labelNames(r *http.Request) (reply, error) {
 	return s.distinct(r, listing{function: points.LabelNames, by: points.Names{AllBut: true}}, func(found map[string]bool, _ string, m *catalog.Machine) {
 		found[expr.NameLabel], found[expr.VariantLabel] = true, true
 		expr.EachLabel(m, func(name, _ string) { found[name] = true })
 	})
 }
 
-func (s *server) labelValues(r *http.Request) (reply, error) {
+func (s *lookUp) labelValues(r *http.Request) (reply, error) {
 	name := commonmodel.UnescapeName(r.PathValue("name"), commonmodel.ValueEncodingEscaping)
 	switch name {
 	case expr.VariantLabel:
@@ -227,7 +229,7 @@ func (s *server) labelValues(r *http.Request) (reply, error) {
 	})
 }
 
-func (s *server) holds(r *http.Request) (reply, error) {
+func (s *lookUp) holds(r *http.Request) (reply, error) {
 	var mu sync.Mutex
 	found := map[int64]bool{}
 	err := s.eachDeclared(r, func(_ string, sources iter.Seq[*catalog.Source]) error {
@@ -251,7 +253,7 @@ func (s *server) holds(r *http.Request) (reply, error) {
 }
 
 // longestInterval answers in whole seconds, which is how Grafana takes a panel's least step.
-func (s *server) longestInterval(r *http.Request) (reply, error) {
+func (s *lookUp) longestInterval(r *http.Request) (reply, error) {
 	var mu sync.Mutex
 	longest := int64(wire.Second)
 	err := s.eachDeclared(r, func(_ string, sources iter.Seq[*catalog.Source]) error {
@@ -265,7 +267,7 @@ func (s *server) longestInterval(r *http.Request) (reply, error) {
 	return reply{data: plain{[]string{fmt.Sprintf("%ds", (longest+999)/1000)}}}, err
 }
 
-func (s *server) series(r *http.Request) (reply, error) {
+func (s *lookUp) series(r *http.Request) (reply, error) {
 	if !r.Form.Has("match[]") {
 		return reply{}, wire.Invalidf(`parameter match[] is required, as in match[]=load{site="ayr"}`)
 	}
@@ -359,7 +361,7 @@ type description struct {
 	Period wire.Duration `json:"period"`
 }
 
-func (s *server) metadata(r *http.Request) (reply, error) {
+func (s *lookUp) metadata(r *http.Request) (reply, error) {
 	f := &form{Values: r.Form}
 	if strings.HasPrefix(f.Get("limit"), "-") { // which here asks Prometheus for all
 		f.Del("limit")
@@ -368,18 +370,14 @@ func (s *server) metadata(r *http.Request) (reply, error) {
 	if f.err != nil {
 		return reply{}, f.err
 	}
-	snapshot, err := s.Inventory.Refresh(r.Context())
-	if err != nil {
-		return reply{}, err
-	}
 	var by expr.Selector
 	if only := r.Form.Get("metric"); only != "" {
 		by.Names = catalog.Matchers{{Type: labels.MatchEqual, Name: expr.NameLabel, Value: only}}
 	}
 	var mu sync.Mutex
 	var answer reply
-	byMetric, in := map[string]declarers{}, selection{by, snapshot, model.Span{From: math.MinInt64, To: math.MaxInt64}}
-	err = s.eachStream(r, in, func(metric string, sources iter.Seq[*catalog.Source]) error {
+	byMetric, in := map[string]declarers{}, selection{by, s.snapshot, model.Span{From: math.MinInt64, To: math.MaxInt64}}
+	err := s.eachStream(r, in, func(metric string, sources iter.Seq[*catalog.Source]) error {
 		var d declarers
 		for source := range sources {
 			d.streams, d.period = d.streams+1, max(d.period, source.Period)
@@ -391,7 +389,10 @@ func (s *server) metadata(r *http.Request) (reply, error) {
 		}
 		return nil
 	})
-	if err := cmp.Or(err, s.addTargets(r, in, byMetric, &answer)); err != nil {
+	if err == nil {
+		err = s.addTargets(r, in, byMetric, &answer)
+	}
+	if err != nil {
 		return reply{}, err
 	}
 	described := map[string][]description{}

@@ -43,10 +43,10 @@ func New(engine *expr.Engine, asker func(*http.Request) string) http.Handler {
 	for path, e := range map[string]endpoint{
 		"query":               taking(namingScope(s.instant), slices.Concat(evaluating, []string{"time", "step"})...),
 		"query_range":         taking(namingScope(s.ranged), slices.Concat(evaluating, []string{"start", "end", "step"})...),
-		"labels":              taking(s.labelNames, "match[]", "start", "end", "limit"),
-		"label/{name}/values": taking(s.labelValues, "match[]", "start", "end", "limit"),
-		"series":              taking(s.series, "match[]", "start", "end", "limit"),
-		"metadata":            s.metadata,
+		"labels":              taking(s.lookingUp((*lookUp).labelNames), "match[]", "start", "end", "limit"),
+		"label/{name}/values": taking(s.lookingUp((*lookUp).labelValues), "match[]", "start", "end", "limit"),
+		"series":              taking(s.lookingUp((*lookUp).series), "match[]", "start", "end", "limit"),
+		"metadata":            s.lookingUp((*lookUp).metadata),
 		// Grafana asks for these whether or not a dashboard uses them. The archive has none.
 		"query_exemplars":  always([]any{}),
 		"rules":            always(map[string][]any{"groups": {}}),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
@@ -116,4 +118,31 @@ func matchersOf(t *testing.T, selector string) catalog.Matchers {
 	}
 	s := expr.NewSelector(parsed.(*parser.VectorSelector).LabelMatchers)
 	return slices.Concat(s.Names, s.Machines)
+}
+
+// A node is asked as soon as it is back, mostly before it has heard of what it has missed.
+func TestANodeThatWasCutOffKnowsOfNewMachinesAndOwnLabels(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	a := &archive{url: cluster.URL(0), native: cluster.Client(1, 2)}
+	a.relayed(t, wire.Machine{Name: "wn1", Site: "ayr"}, nil, nodeExporter(10, "x86_64"))
+	for i, ask := range [][3]string{
+		{"label/machine/values", "", `"head0"`},
+		{"label/machine/values", "match[]=node_load1", `"head1"`},
+		{"query", fmt.Sprint(`query=node_cpu{site="ayr"}&time=`, *minuteAt(8)/1000), "exported_site"},
+	} {
+		cluster.Isolate(0)
+		a.relayed(t, wire.Machine{Name: fmt.Sprint("head", i), Site: "bern"}, nil, func(int) []scrape.Sample {
+			return []scrape.Sample{{Series: []scrape.Series{seriesOf("node_load1"), seriesOf("node_load1"), seriesOf("node_cpu", "site", "ayr")}[i]}}
+		})
+		cluster.Heal()
+		waittest.Eventually(t, "an answer", func() bool {
+			status, body := a.post(t, ask[0], ask[1])
+			isWhole := status != http.StatusServiceUnavailable && !strings.Contains(body, "left out")
+			if isWhole && !strings.Contains(body, ask[2]) {
+				t.Errorf("%s %s gives %s", ask[0], ask[1], body)
+			}
+			return isWhole
+		})
+	}
 }

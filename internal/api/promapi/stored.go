@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -41,7 +42,7 @@ func (s *server) targets(r *http.Request, in selection) (all []catalog.Source, _
 }
 
 // listStored does a listing for a selection. Shards that cannot be read leave it short, with a warning.
-func (s *server) listStored(r *http.Request, in selection, l listing) error {
+func (s *lookUp) listStored(r *http.Request, in selection, l listing) error {
 	targets, err := s.targets(r, in)
 	var hold int64 // for which a scrape before the range may count in it
 	for i := range targets {
@@ -59,7 +60,12 @@ func (s *server) listStored(r *http.Request, in selection, l listing) error {
 	if limit, _ := limitOf(r); limit > 0 && limit <= maxStored {
 		q.MaxRows, q.Cuts = int64(limit)+2, true
 	}
-	err = s.Archive.Points(r.Context(), s.asker(r), q, func(rows []points.Row) error {
+	basis := new(query.Basis)
+	err = s.Archive.Points(basis.In(r.Context()), s.asker(r), q, func(rows []points.Row) error {
+		s.isCurrent = s.isCurrent || basis.Planned().Revision == s.snapshot.Revision
+		if err := s.confirm(r); err != nil {
+			return err
+		}
 		var size int64
 		for _, row := range rows {
 			size += row.KeyBytes() + seriesBytes
@@ -106,7 +112,7 @@ type declarers struct {
 }
 
 // addTargets adds the targets of a selection to the declarers of each metric that they have stored.
-func (s *server) addTargets(r *http.Request, in selection, byMetric map[string]declarers, answer *reply) error {
+func (s *lookUp) addTargets(r *http.Request, in selection, byMetric map[string]declarers, answer *reply) error {
 	targets, err := s.targets(r, in)
 	var metrics []string
 	if err == nil {

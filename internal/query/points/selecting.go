@@ -40,7 +40,7 @@ func (j *judged) turnTo(fixed []catalog.Label, matchers catalog.Matchers) {
 		return
 	}
 	j.forget()
-	j.fixed = fixed
+	j.fixed = slices.Clone(fixed)
 	j.tests = slices.DeleteFunc(slices.Clone(matchers), func(m *catalog.Matcher) bool { return valueOf(fixed, m.Name) != "" })
 }
 

@@ -74,7 +74,7 @@ func (w *Worker) addTargets() error {
 // fix takes the fixed labels of a source in hand.
 func (w *Worker) fix(source int) {
 	if s := &w.Sources[source]; s != w.targets.fixedOf {
-		w.targets.fixed, w.targets.fixedOf = s.Fixed(), s
+		w.targets.fixed, w.targets.fixedOf = s.FixedIn(w.targets.fixed), s
 		w.targets.fixedKept = slices.DeleteFunc(append(w.targets.fixedKept[:0], w.targets.fixed...), w.isDropped)
 	}
 }
