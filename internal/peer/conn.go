@@ -242,7 +242,9 @@ func (c *conn) answer(call frame, handlers *sync.WaitGroup) {
 		c.reply(call, nil, unreachable(c.t.cfg.Name, errCongested))
 		return
 	}
-	handlers.Go(func() {
+	handlers.Add(1)
+	c.t.answerers.Go(func() {
+		defer handlers.Done()
 		payload, err := c.t.dispatch(ctx, c.node, call.method, call.payload)
 		if ctx.Err() == nil {
 			c.reply(call, payload, err)

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
+	"github.com/lacuna-archive/lacuna/internal/base/warm"
 )
 
 // Lane is a class of traffic with connections of its own.
@@ -74,13 +75,14 @@ type Config struct {
 
 // Transport is one node's end of all its links. It is safe for concurrent use.
 type Transport struct {
-	cfg     Config
-	began   time.Time
-	ctx     context.Context
-	stop    context.CancelFunc
-	tasks   sync.WaitGroup
-	streams *streamListener
-	gauge   gauge.Gauge
+	cfg       Config
+	began     time.Time
+	ctx       context.Context
+	stop      context.CancelFunc
+	tasks     sync.WaitGroup
+	streams   *streamListener
+	gauge     gauge.Gauge
+	answerers warm.Pool // run the handlers
 
 	handlers  sync.Map // method → Handler
 	lenders   sync.Map // the methods of HandleLent
@@ -313,6 +315,7 @@ func (t *Transport) Close() error {
 	t.stop()
 	err := t.cfg.Listener.Close()
 	t.tasks.Wait()
+	t.answerers.Close()
 	return err
 }
 

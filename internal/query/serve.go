@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"time"
 
@@ -125,23 +124,11 @@ func (e *Service) syncEither(ctx context.Context, nodes [2]string, wait time.Dur
 // guarded makes a panic in a handler the failure of its request.
 func (e *Service) guarded(serve peer.Handler) peer.Handler {
 	return func(ctx context.Context, from string, payload []byte) (reply []byte, _ error) {
-		growStack(false)
 		err := e.scheduler.Guard(func() (err error) {
 			reply, err = serve(ctx, from, payload)
 			return err
 		})
 		return reply, err
-	}
-}
-
-// growStack gives a new goroutine the stack that a scan needs, while it has few frames to move. Doubling it four times
-// on the way down took a thirtieth of a small question. The argument is false, and keeps the room from being cleared.
-//
-//go:noinline
-func growStack(used bool) {
-	if used {
-		var room [20 << 10]byte
-		runtime.KeepAlive(&room)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/warm"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
@@ -143,8 +144,9 @@ type Set struct {
 
 	// Calls from outside hold open for reading while they enter the engine, so that none starts
 	// work once Close waits for it.
-	open sync.RWMutex
-	work sync.WaitGroup
+	open    sync.RWMutex
+	work    sync.WaitGroup
+	workers warm.Pool
 }
 
 // Open restores the replicas in cfg.Dir. They start once SetPlacement has been called.
@@ -180,7 +182,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Marker:    cfg.Marker,
 		MayForget: cfg.MayForget,
 		Tuning:    tuning,
-		Go:        set.work.Go,
+		Go:        set.spawn,
 		Send:      set.send,
 		Healthy:   cfg.Transport.Healthy,
 		Quicker:   cfg.Transport.Quicker,
@@ -193,6 +195,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Logger:    cfg.Logger,
 	})
 	if err != nil {
+		set.workers.Close()
 		return nil, err
 	}
 	set.ctx, set.cancel = context.WithCancel(context.Background())
@@ -203,6 +206,15 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 	set.work.Go(set.keepTime)
 	set.work.Go(set.scrub)
 	return set, nil
+}
+
+// spawn runs a job of the engine, which Close waits for.
+func (set *Set) spawn(job func()) {
+	set.work.Add(1)
+	set.workers.Go(func() {
+		defer set.work.Done()
+		job()
+	})
 }
 
 // enter runs a call into the engine, and reports whether the node was still open for it.
@@ -352,5 +364,6 @@ func (set *Set) Close() error {
 	}
 	set.engine.Stop()
 	set.work.Wait()
+	set.workers.Close()
 	return set.engine.Close()
 }
