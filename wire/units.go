@@ -142,7 +142,14 @@ func AppendFloat(b []byte, f float64) []byte {
 }
 
 // String spells f as JSON does, without quotes.
-func (f Float) String() string { return string(bytes.Trim(AppendFloat(nil, float64(f)), `"`)) }
+func (f Float) String() string {
+	var text [digits.Room]byte
+	end := digits.PutFloat(text[:], 0, float64(f))
+	if text[0] == '"' {
+		return string(text[1 : end-1])
+	}
+	return string(text[:end])
+}
 
 // MarshalJSON implements [encoding/json.Marshaler].
 func (f Float) MarshalJSON() ([]byte, error) { return AppendFloat(nil, float64(f)), nil }
@@ -171,14 +178,8 @@ type Floats []float64
 
 // AppendFloats appends the JSON form of a [Floats].
 func AppendFloats(b []byte, fs []float64) []byte {
-	b = append(b, '[')
-	for i, f := range fs {
-		if i > 0 {
-			b = append(b, ',')
-		}
-		b = AppendFloat(b, f)
-	}
-	return append(b, ']')
+	b = digits.AppendFigures(append(b, '['), fs)
+	return append(bytes.TrimSuffix(b, []byte{','}), ']')
 }
 
 // MarshalJSON implements [encoding/json.Marshaler].

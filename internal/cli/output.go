@@ -106,7 +106,17 @@ func (s *sheet) flush() error {
 	return s.out.Flush()
 }
 
-func writeJSON(out io.Writer, v any) error { return json.NewEncoder(out).Encode(v) }
+func writeJSON(out io.Writer, v any) error {
+	answer, large := v.(*client.Answer)
+	if !large {
+		return json.NewEncoder(out).Encode(v)
+	}
+	text, err := answer.MarshalJSON() // an encoder would parse all of that again
+	if err == nil {
+		_, err = out.Write(append(text, '\n'))
+	}
+	return err
+}
 
 func itoa(n int64) string { return strconv.FormatInt(n, 10) }
 

@@ -164,16 +164,21 @@ func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 	header := labelledHeader(by, columns)
 	s := newSheet(out, formatCSV, header...)
 	for _, series := range a.Series {
-		labels, mayLack := labelFields(s, series.Labels, by), a.MayLack(&series)
+		row, mayLack := labelFields(s, series.Labels, by), a.MayLack(&series)
 		for i, stored := range series.Stored {
 			from, to := a.Bucket(i)
 			complete, observed, value := series.Missing[i] == 0 && !mayLack, client.Float(series.Observed[i]).String(), ""
 			if complete && !math.IsNaN(series.Observed[i]) {
 				value = observed
 			}
-			row := slices.Concat(labels, []string{itoa(from), itoa(to), strconv.FormatBool(complete), value, observed,
-				client.Float(series.Lower[i]).String(), client.Float(series.Upper[i]).String(),
-				itoa(stored), itoa(series.Missing[i]), itoa(series.InTail[i])})
+			bound := func(f float64) string {
+				if math.Float64bits(f) == math.Float64bits(series.Observed[i]) {
+					return observed
+				}
+				return client.Float(f).String()
+			}
+			row = append(row[:len(by)], itoa(from), itoa(to), strconv.FormatBool(complete), value, observed,
+				bound(series.Lower[i]), bound(series.Upper[i]), itoa(stored), itoa(series.Missing[i]), itoa(series.InTail[i]))
 			if a.Then != "" {
 				row = append(row, client.Float(series.Coverage[i]).String())
 			}

@@ -60,5 +60,5 @@ func (c *Connection) fixTimes(v url.Values, now time.Time, settled func(*client.
 
 // clockIn spells a time in RFC 3339, with a zone's offset.
 func clockIn(ms int64, zone *time.Location) string {
-	return time.UnixMilli(ms).In(zone).Format("2006-01-02T15:04:05.999Z07:00")
+	return time.UnixMilli(ms).In(zone).Format(time.RFC3339Nano)
 }
