@@ -33,6 +33,15 @@ func (s site) restore(file *bytes.Buffer) {
 	}
 }
 
+// startOf returns a machine's start. An agent declares one before its first reading if the archive's time has reached it a period late.
+func (s site) startOf(machine string) int64 {
+	listing, err := s.archive.Machines(s.Context(), client.MatchMachines(machine))
+	if err != nil || len(listing.Machines) == 0 {
+		s.Fatalf("got %+v, %v", listing, err)
+	}
+	return *listing.Machines[0].Start
+}
+
 // expectWait checks that a spool has said that it waits, and has declared nothing.
 func (s site) expectWait() {
 	s.Helper()
@@ -63,7 +72,7 @@ func TestASpoolDeclaresNothingInAnotherArchiveUntilItIsTold(t *testing.T) {
 			f := feedtest.Forward(t, cfg, link.Client(t, lost.cluster.URLs()))
 			lost.take(f, "n1", from)
 			f.Drained()
-			file := lost.backUp()
+			file, start := lost.backUp(), lost.startOf("n1")
 			if name == "an upgraded agent" {
 				f.Stop()
 				downgrade(t, cfg, client.Machine{Name: "n1"})
@@ -87,8 +96,9 @@ func TestASpoolDeclaresNothingInAnotherArchiveUntilItIsTold(t *testing.T) {
 					t.Errorf("got %+v", held)
 				}
 			}
-			if listing, err := next.archive.Machines(t.Context(), client.MatchMachines("n1")); err != nil || *listing.Machines[0].Start != from {
-				t.Errorf("got %+v, %v", listing, err)
+			got := next.startOf("n1")
+			if got > from || got != start && name != "no restore" {
+				t.Errorf("the machine starts at %d, and in the backup at %d. Its first reading is at %d", got, start, from)
 			}
 		})
 	}
