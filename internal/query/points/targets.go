@@ -316,15 +316,27 @@ func (w *Worker) setKey(s scrape.Series) {
 
 // addUnseen adds the row for what the chain's holes may hide. A matcher for one value fixes its label too.
 func (w *Worker) addUnseen(metric string) error {
-	w.setUnseenKey(metric)
 	if w.Function == Samples {
+		w.setUnseenKey(metric)
 		return w.writeSamples(nil, nil)
+	}
+	if !w.mayHide() {
+		return nil
 	}
 	crowd, err := w.setUnseen()
 	if err != nil {
 		return err
 	}
+	w.setUnseenKey(metric)
 	return w.addPoints(crowd)
+}
+
+// mayHide tells whether the chain has any hole that matters. Most have none.
+func (w *Worker) mayHide() bool {
+	if w.Function == Level || w.Function == LastScrape {
+		return slices.ContainsFunc(w.levels.stands, func(s stand) bool { return s.doubtful })
+	}
+	return len(w.windows.allHoles) > 0
 }
 
 // setUnseen sets the worker's points to what the chain's holes may hide.
