@@ -17,11 +17,11 @@ import (
 type sifting struct {
 	w       *Worker
 	classes map[string]*sieves
-	// listed has some of the names of labels, or of the values of the one label, that the list is known to have.
+	// listed holds names of labels, or values of the one label, that the list is known to have.
 	listed map[string]bool
 }
 
-// takeSifting returns one that no other task has.
+// takeSifting returns a sifting that no other task has.
 func (w *Worker) takeSifting() (s *sifting) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -19,7 +19,7 @@ type Room struct {
 	check, rewrite, work chan struct{}
 }
 
-// NewRoom returns one in which the dictionaries of heads and the vocabularies of bands may take so many bytes.
+// NewRoom returns a room in which the dictionaries of heads and the vocabularies of bands may take so many bytes.
 func NewRoom(bytes int64) *Room {
 	r := &Room{check: make(chan struct{}, 1), rewrite: make(chan struct{}, 1), work: make(chan struct{}, 1)}
 	share := bytes / 32
