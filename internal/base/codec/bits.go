@@ -3,6 +3,8 @@ package codec
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 // maxWidth is the most bits in a packed number, so that one eight-byte load holds any.
@@ -45,6 +47,8 @@ func word(b []byte, at uint) (v uint64) {
 func unpack(out []int64, b []byte, at, width uint, least int64) {
 	mask, shift, i := lowBits(width), width&63, 0
 	switch {
+	case len(out) >= vector.Block && vector.Unpack(out, b, at, width, least):
+		return
 	case width == 0:
 		for i := range out {
 			out[i] = least

@@ -105,13 +105,10 @@ var chunkRooms = sync.Pool{New: func() any { return new(chunkRoom) }}
 
 // steps returns the integer before a sparse chunk, and then the one that each change leads to.
 func (c *chunk) steps(room *chunkRoom) []int64 {
-	steps, v := room.ints[:1+c.count()], c.ref
+	steps := room.ints[:1+c.count()]
 	unpack(steps[1:], c.b, c.at, c.width, 1)
-	steps[0] = v
-	for i, size := range steps[1:] {
-		v += unzigzag(uint64(size))
-		steps[1+i] = v
-	}
+	steps[0] = c.ref
+	vector.Accumulate(steps[1:], c.ref, true)
 	return steps
 }
 

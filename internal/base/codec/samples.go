@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 // rises, in the first byte of some samples, says that they are kept as the first and the rise to each further one.
@@ -57,12 +58,10 @@ func (r *Reader) Samples(dst []float64, n int) []float64 {
 	s, _ := readScale(r)
 	room := intPool.Get().(*[]int64)
 	*room = readChunks(append((*room)[:0], int64(r.Uvarint())), r, n-1, (*chunk).integers)
-	dst = slices.Grow(dst, len(*room))
-	var sum int64
-	for _, rise := range *room {
-		sum += rise
-		dst = append(dst, s.apply(float64(sum)))
-	}
+	begin := len(dst)
+	dst = slices.Grow(dst, len(*room))[:begin+len(*room)]
+	vector.Accumulate(*room, 0, false)
+	s.applyAll(dst[begin:], *room)
 	intPool.Put(room)
 	return dst
 }

@@ -24,3 +24,29 @@ func TestSamplesComeBackBitForBit(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkSamples decodes an hour of scrapes.
+func BenchmarkSamples(b *testing.B) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for _, kind := range []struct {
+		name   string
+		change func() int64
+	}{
+		{"counter", func() int64 { return 1 + rng.Int64N(3000) }},
+		{"slow-counter", func() int64 { return rng.Int64N(3) / 2 * rng.Int64N(9) }},
+		{"gauge", func() int64 { return rng.Int64N(200) - 100 }},
+	} {
+		values, hundredths := make([]float64, 120), int64(1e8)
+		for i := range values {
+			hundredths += kind.change()
+			values[i] = float64(hundredths) / 100
+		}
+		packed := codec.AppendSamples(nil, values)
+		b.Run(kind.name, func(b *testing.B) {
+			for b.Loop() {
+				r := codec.Reader{B: packed}
+				values = r.Samples(values[:0], len(values))
+			}
+		})
+	}
+}

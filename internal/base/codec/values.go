@@ -31,12 +31,7 @@ func (s scale) apply(v float64) float64 {
 	return v * s.factor / s.power
 }
 
-func (s scale) applyAll(dst []float64, ints []int64) {
-	dst = dst[:len(ints)]
-	for i, v := range ints {
-		dst[i] = s.apply(float64(v))
-	}
-}
+func (s scale) applyAll(dst []float64, ints []int64) { vector.Unscale(dst, ints, s.factor, s.power) }
 
 func readScale(r *Reader) (s scale, raw bool) {
 	form := r.Byte()

@@ -4,7 +4,7 @@ import "golang.org/x/sys/cpu"
 
 // hasWide tells whether the loops over the rows of tiles may use AVX-512, which spreads a row's changes in one
 // instruction. journal/in-place.md has what that gains.
-var hasWide = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VPOPCNTDQ
+var hasWide = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VPOPCNTDQ
 
 // wideHeightsKernel sets so many rows of a tile whose patches are laid out, beginning with first. Known is the row before
 // that or, if it goes back, the tile's last.

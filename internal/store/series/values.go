@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 // reading is how far a piece in a file has read one of its strands. That has a chunk for each hour with a sample.
@@ -111,9 +112,7 @@ func (s *Samples) appendSamples(dst []float64, k int32, wanted Stretch) ([]float
 		return append(dst, s.head.samples(int(st.values.at), s.target.rows)[wanted.From:wanted.To]...), nil
 	case s.isFixed(st):
 		dst = slices.Grow(dst, wanted.Len())[:len(dst)+wanted.Len()]
-		for i, v := len(dst)-wanted.Len(), st.value; i < len(dst); i++ {
-			dst[i] = v
-		}
+		vector.Fill(dst[len(dst)-wanted.Len():], st.value)
 		return dst, nil
 	}
 	var err error
