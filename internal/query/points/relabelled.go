@@ -46,9 +46,6 @@ func (g guise) agreesWith(other guise) bool {
 
 // sharingSeries cuts a chain into its guises, unless a series may go on from one to another.
 func (w *Worker) sharingSeries(chain []int) (parts [][]int) {
-	if len(chain) == 1 {
-		return [][]int{chain}
-	}
 	guises := w.guisesOf(chain)
 	for k, g := range guises {
 		if slices.ContainsFunc(guises[:k], g.agreesWith) {

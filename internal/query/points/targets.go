@@ -61,7 +61,11 @@ func (w *Worker) addTargets() error {
 	}
 	candidates := catalog.CandidatesOf(w.Metrics)
 	for _, terms := range chains(w.Sources, w.MetricName) {
-		for _, chain := range w.sharingSeries(terms) {
+		parts := [][]int{terms}
+		if len(terms) > 1 {
+			parts = w.sharingSeries(terms)
+		}
+		for _, chain := range parts {
 			w.fix(chain[0])
 			if err := w.addTarget(chain, candidates); err != nil {
 				return err
@@ -82,6 +86,13 @@ func (w *Worker) fix(source int) {
 // addTarget adds each metric of a chain. Those that are not named have one unseen row together.
 func (w *Worker) addTarget(chain []int, candidates func(catalog.Profile) catalog.Candidates) error {
 	if err := w.findFailures(chain); err != nil {
+		return err
+	}
+	if c := candidates(w.Sources[chain[0]].Target.Profile); len(chain) == 1 && !c.Others { // as for most selectors
+		var err error
+		for i := 0; i < len(c.Named) && err == nil; i++ {
+			err = w.addMetric(chain, c.Named[i], true)
+		}
 		return err
 	}
 	named, stored := map[string]bool{}, map[string]bool{}
@@ -120,10 +131,14 @@ func (w *Worker) limitsIn(source int, metric string) (scrape.Limits, bool) {
 
 // addMetric adds the series of a metric, from the terms that answer for it, and perhaps its unseen row.
 func (w *Worker) addMetric(terms []int, metric string, unseen bool) error {
-	terms = slices.DeleteFunc(slices.Clone(terms), func(i int) bool {
+	isSilent := func(i int) bool {
 		_, answers := w.limitsIn(i, metric)
 		return !answers
-	})
+	}
+	if len(terms) == 1 && !isSilent(terms[0]) {
+		return w.addChain(terms, metric, unseen)
+	}
+	terms = slices.DeleteFunc(slices.Clone(terms), isSilent)
 	var chain []int
 	for _, i := range terms {
 		if len(terms) == 1 || !w.isTail(i) || !slices.ContainsFunc(terms, func(k int) bool { return w.givesWay(i, k) }) {
@@ -135,6 +150,11 @@ func (w *Worker) addMetric(terms []int, metric string, unseen bool) error {
 	if len(chain) == 0 {
 		return nil
 	}
+	return w.addChain(chain, metric, unseen)
+}
+
+// addChain is addMetric for terms that all answer for the metric, and do not overlap.
+func (w *Worker) addChain(chain []int, metric string, unseen bool) error {
 	unseen = unseen && !w.Observed
 	w.targets.repeats = false
 	err := w.take(chain, metric)
