@@ -37,6 +37,9 @@ type testCluster struct {
 	sealedTo atomic.Int64
 	// scattered, if set, cuts each slice into so many cohorts.
 	scattered uint64
+	// flushing, if set, is called while a flush writes its files, and reading before each look of a question at a store.
+	flushing func()
+	reading  atomic.Pointer[func()]
 
 	mu        sync.Mutex
 	revisions []*inventory.Snapshot
@@ -113,6 +116,9 @@ func totalsFor(t testing.TB, node int) totals.Config {
 
 // tell is [store.Options.Cohorts].
 func (c *testCluster) tell(ids []model.SourceID, dst []uint64) {
+	if c.flushing != nil {
+		c.flushing()
+	}
 	snapshot := c.latest()
 	for i, id := range ids {
 		if m := snapshot.MachineByID(id.Machine()); m != nil {
@@ -192,6 +198,9 @@ func (n *testNode) runBarrier(ctx context.Context, shards []int) (views []View) 
 			other = n.cluster.node(placed.Seats[(placed.SeatOf(n.name)+2)%placement.Replicas].Node)
 		}
 		view := View{Shard: n.cluster.stores[shard], Peer: other.name, Revision: other.Durable()}
+		if reading := n.cluster.reading.Load(); reading != nil {
+			view.Shard = watchedShard{n.cluster.stores[shard], *reading}
+		}
 		if placed.SeatOf(n.name) < 0 {
 			view.Err = errors.New("not a replica")
 		} else if fault := n.fault.Load(); fault != nil {
@@ -200,6 +209,16 @@ func (n *testNode) runBarrier(ctx context.Context, shards []int) (views []View) 
 		views = append(views, view)
 	}
 	return views
+}
+
+type watchedShard struct {
+	*store.Shard
+	reading func()
+}
+
+func (s watchedShard) Read(sources []model.SourceID, span model.Span) (*store.Reader, error) {
+	s.reading()
+	return s.Shard.Read(sources, span)
 }
 
 func (n *testNode) Durable() uint64 { return n.revision.Load() }

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query/totals"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -35,17 +38,35 @@ func newTwoWays(t *testing.T, seed uint64) *twoWays {
 	return w
 }
 
-// compare asks a question both ways. Each use of the totals is audited too.
-func (w *twoWays) compare(r Request) {
-	w.t.Helper()
+// shareTotals gives all nodes those of the first, so that it does not matter which replica is asked.
+func (w *twoWays) shareTotals() {
+	for _, n := range w.nodes {
+		n.scanner = w.nodes[0].scanner
+	}
+}
+
+// plainNode returns one without totals that has the latest inventory.
+func (w *twoWays) plainNode() *testNode {
 	w.plain.mu.Lock()
+	defer w.plain.mu.Unlock()
 	w.plain.revisions = w.revisions
-	w.plain.mu.Unlock()
 	for _, n := range w.plain.nodes {
 		n.revision.Store(w.latest().Revision)
 	}
+	return w.plain.nodes[0]
+}
+
+func (w *twoWays) withoutTotals(r Request) *wire.Answer {
+	a, err := w.plainNode().Answer(w.t.Context(), r)
+	must(w.t, err)
+	return a
+}
+
+// compare asks a question both ways. Each use of the totals is audited too.
+func (w *twoWays) compare(r Request) {
+	w.t.Helper()
 	got, err := w.nodes[0].Answer(w.t.Context(), r)
-	want, refusal := w.plain.nodes[0].Answer(w.t.Context(), r)
+	want, refusal := w.plainNode().Answer(w.t.Context(), r)
 	if err != nil || refusal != nil {
 		if !wire.HasCode(err, wire.CodeExpired) || !wire.HasCode(refusal, wire.CodeExpired) {
 			w.t.Fatalf("%+v: with totals %v, and without them %v", r, err, refusal)
@@ -179,9 +200,7 @@ func TestRunningTotalsFollowEveryChange(t *testing.T) {
 // newSteadySlice has a slice whose machines have all their readings of some days, but for those of one hour.
 func newSteadySlice(t *testing.T, machines, days int64) *twoWays {
 	w := newTwoWays(t, 1)
-	for _, n := range w.nodes { // so it does not matter which replica is asked
-		n.scanner = w.nodes[0].scanner
-	}
+	w.shareTotals()
 	for i := range machines {
 		name := fmt.Sprint("m", i)
 		w.declare(held(name, "ayr", minute, 1, 0, 9))
@@ -221,5 +240,124 @@ func TestAChangeToOneSourceCostsOnlyItsDays(t *testing.T) {
 				t.Errorf("%d days were derived and %d patched, want %d and %d", d-derived, p-patched, test.derived, test.patched)
 			}
 		})
+	}
+}
+
+// newHoledSlice has eight machines with some hold in minutes, and totals of all six days. From the second day to the fifth,
+// m1 has one gap. Its readings end in the sixth.
+func newHoledSlice(t *testing.T, hold int64) *twoWays {
+	w := newTwoWays(t, 1)
+	w.shareTotals()
+	for i := range 8 {
+		name := fmt.Sprint("m", i)
+		w.declare(held(name, "ayr", minute, hold, 0, 9))
+		if i != 1 {
+			w.save(w.run(name, 1, 6*1440, 3))
+		}
+	}
+	w.save(w.run("m1", 1, 2000, 4), w.run("m1", 6000, 8000, 5))
+	w.flushUnsealed()
+	return w
+}
+
+func TestRunningTotalsNoticeWhatReachesOtherDays(t *testing.T) {
+	inGap, seam := start+3*model.Day+model.Hour, start+8010*minute
+	void := wire.Correction{ID: "00000000000000a1", Kind: wire.Voided, Machine: "m1", Reason: "a test", From: 0, To: start + 2*model.Day}
+	for name, steps := range map[string][]func(w *twoWays){
+		"an end in a gap":  {func(w *twoWays) { w.declare(wire.Machine{Name: "m1", End: &inGap}) }},
+		"a start in a gap": {func(w *twoWays) { w.declare(wire.Correcting([]wire.Correction{void}).Machines...) }},
+		"retractions": {
+			func(w *twoWays) { w.retract("m2", inGap, inGap+model.Hour) },
+			func(w *twoWays) { w.retract("m2", start, start+model.Hour) },
+		},
+		"the term before is found to have been off": {
+			func(w *twoWays) { w.declare(wire.Machine{Name: "m1", Term: 2, Since: &seam}) },
+			func(w *twoWays) {
+				id, _ := w.latest().Terms("m1")[1].Source(1)
+				w.save(model.Fact{Source: id.ID, Kind: model.Mark, Period: minute, Epoch: seam, Time: seam + model.Hour})
+			},
+			func(w *twoWays) {
+				id, _ := w.latest().Terms("m1")[0].Source(1)
+				w.save(model.Fact{Source: id.ID, Kind: model.Mark, Period: minute, Epoch: start, Seq: 8000, Time: seam})
+			},
+		},
+		"a write during a flush": {func(w *twoWays) {
+			w.save(w.run("m1", 8001, 8010, 6))
+			w.flushing = sync.OnceFunc(func() { w.save(w.run("m1", 8011, 8020, 7)) })
+			w.flushUnsealed()
+		}},
+	} {
+		for _, hold := range []int64{1, 5} {
+			t.Run(fmt.Sprint(name, ", hold ", hold), func(t *testing.T) {
+				w := newHoledSlice(t, hold)
+				w.compare(levelHours(6*24, "avg"))
+				for _, step := range steps {
+					step(w)
+					w.compare(levelHours(6*24, "avg"))
+				}
+			})
+		}
+	}
+}
+
+// The write fills a gap on both sides of a midnight, and comes before each of the question's looks at the store in turn.
+func TestRunningTotalsShowAWriteWhollyOrNotAtAll(t *testing.T) {
+	for _, hold := range []int64{1, 5} {
+		for turn, written := int64(1), true; written; turn++ {
+			w, r := newHoledSlice(t, hold), levelHours(6*24, "avg")
+			w.nodes[0].totals.Audit = false
+			w.compare(levelHours(2*24, "avg"))
+			before := w.withoutTotals(r)
+			var looks atomic.Int64
+			w.reading.Store(new(func() {
+				if looks.Add(1) == turn {
+					w.save(w.run("m1", 2870, 2890, 6))
+				}
+			}))
+			got, err := w.nodes[0].Answer(t.Context(), r)
+			must(t, err)
+			w.reading.Store(nil)
+			written = looks.Load() >= turn
+			if d := difference(got, w.withoutTotals(r)); d != "" && difference(got, before) != "" {
+				t.Fatalf("hold %d, with a write before look %d: %s", hold, turn, d)
+			}
+			w.compare(r)
+		}
+	}
+}
+
+func TestRunningTotalsStayWithinTheirMemory(t *testing.T) {
+	const memory = 100 << 10
+	w := newHoledSlice(t, 1)
+	keeper := w.nodes[0].totals
+	keeper.Config = totals.Config{Memory: memory}
+	for day := range int64(40) {
+		r := levelHours(24, "max")
+		r.From, r.To = r.From+day*model.Day, r.To+day*model.Day
+		w.compare(r)
+	}
+	if bytes, derived, _ := keeper.Stats(); bytes > memory || derived < 6 || derived >= 40 {
+		t.Errorf("%d days take %d bytes", derived, bytes)
+	}
+}
+
+func TestOnlyAPartThatIsAskedForOftenGetsRunningTotals(t *testing.T) {
+	w, r := newHoledSlice(t, 1), levelHours(24, "avg")
+	w.nodes[0].totals.Audit, r.Match = false, `{machine=~"m[0-4]"}`
+	for asked := range 12 {
+		w.compare(r)
+		if derived, _ := w.stats(); asked == 0 && derived > 0 || asked == 11 && derived != 1 {
+			t.Errorf("after %d questions, %d days have been derived", asked+1, derived)
+		}
+	}
+}
+
+func TestSealedTimeGetsNoRunningTotals(t *testing.T) {
+	w := newHoledSlice(t, 1)
+	w.nodes[0].totals.Audit = false
+	w.seal(start + 3*model.Day)
+	w.compare(levelHours(48, "avg"))
+	if derived, _ := w.stats(); derived > 0 {
+		t.Errorf("%d days have been derived", derived)
 	}
 }
