@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [exporters' series](exporters-benchmark.md), `quantile_over_time` took 5 to 30 times as long as in VictoriaMetrics, and `predict_linear`, `changes` and `histogram_quantile` 3 to 10 times.
+On [exporters' series](exporters-benchmark.md), `quantile_over_time` took 5 to 24 times as long as in VictoriaMetrics, and `predict_linear`, `changes` and `histogram_quantile` 3 to 11 times.
 Only rates, deltas and slopes had a sweep. Every other window began afresh: its samples were copied, Prometheus's code ran on them, and then they became points of 48 bytes, to find what rounding had lost.
 
 A range selector also had three ways to its result: on the replicas, from gists that travelled, and from readings that travelled. A subquery had a fourth.
@@ -76,8 +76,8 @@ Ranking fewer points showed no clear gain for `quantile` across series: 724, 1,2
 ## The bounds
 
 139 expressions were asked of 448d370c and of this build on the same data with holes: every function of a window on four kinds of series, subqueries, quantiles and histograms. Of 4 million figures, all had the same labels and times.
-Only `predict_linear`, `stddev_` and `stdvar_over_time` differed. 251 figures moved by over 10⁻¹² of themselves, 51 of them outwards. The two that I looked at were complete windows of a large counter, and moved by about 10⁻¹².
-In one, the old variance was 212667.21360029318 and the new is 212667.2136.
+Only `predict_linear`, `stddev_` and `stdvar_over_time` differed. 251 figures moved by over 10⁻¹² of themselves, and by 6 × 10⁻⁸ at most. All of those were values of complete windows, and none a bound of an uncertain one.
+A test holds the new values against rational arithmetic. One variance of a large counter was 212667.21360029318, and is 212667.2136.
 
 ## The roofline, and what is left
 

@@ -29,7 +29,7 @@ type SourceGists struct {
 	Holes        []model.Hole
 	Counts       model.Counts
 	LimitsBroken bool
-	// Gists has that of each window, for [gist.Windows.Read]. It is empty if no window has a reading
+	// Gists has the gist of each window, for [gist.Windows.Read]. It is empty if no window has a reading
 	// that stands.
 	Gists []byte
 }

@@ -35,7 +35,7 @@ func usualQuantile(share *Point, buckets []Bucket) (_ Point, isUsual bool) {
 		return Point{}, false
 	}
 	total := buckets[last].Count.Lower
-	rank, within, loss, before, start := share.Lower*total, 0, 0.0, 0.0, -inf
+	rank, within, loss, before, start := float64(share.Lower*total), 0, 0.0, 0.0, -inf
 	for i := range buckets {
 		count := &buckets[i].Count
 		isEvenedOut := count.Lower != before && count.Lower-before <= evenedOut*count.Lower

@@ -94,7 +94,7 @@ func slideSpread(squared bool) slider {
 			switch {
 			case isExact && isRound(v):
 				points[c.step].Set(v, 0)
-			case deviation < 0.999*half-math.Abs(values[c.first])*fewRoundings:
+			case deviation < float64(0.999*half)-math.Abs(values[c.first])*fewRoundings:
 				points[c.step] = Exactly(v).approximate()
 			default: // an answer with doubts may have been bounded by half the range, which a Caller does not pass
 				s.leave(c)

@@ -86,7 +86,7 @@ func (r *ranking) setWindow(share Point, w *doubtful) {
 	r.addValues(len(r.points))
 }
 
-// addValues adds those of the ranking's values that matter beside so many other points. They have lost nothing.
+// addValues adds the ranking's values that matter beside so many other points. They have lost nothing.
 func (r *ranking) addValues(others int) {
 	first, end := r.sortMiddle(others)
 	r.below, r.above = first, len(r.values)-end

@@ -157,7 +157,7 @@ func (s *Sweep) ApplyToPoints(at func(i int) *Point, points []Point) (left []int
 	s.columns = [...][]float64{values, least, most}
 	rises := s.function.slide != nil && s.function.carry != nil // with each of its samples, so it can take each column by itself
 	switch {
-	case !areOrdinary(values) || lost && !(rises && areOrdinary(least) && areOrdinary(most)):
+	case !areOrdinary(values) || lost && (!rises || !areOrdinary(least) || !areOrdinary(most)):
 		s.left = append(s.left[:0], s.doubted...)
 		s.leaveAll()
 		slices.Sort(s.left)
