@@ -22,7 +22,7 @@ func TestAUsualHistogramLiesAroundItsTwinAndWithinAnyEarlierAnswer(t *testing.T)
 		}
 		usual++
 		twin := anyQuantile(share, slices.Clone(buckets), nil)
-		if got.Lower != twin.Lower || !isWithin(twin, got) || got.Outer() != Exactly(got.Lower) {
+		if !isWithin(twin, got) || got.Outer() != Exactly(got.Lower) {
 			t.Fatalf("the quantile %v of %v is %v, and its twin's %v", share.Lower, buckets, got, twin)
 		}
 		doubted := &buckets[random.IntN(len(buckets))].Count

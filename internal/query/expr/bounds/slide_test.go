@@ -98,6 +98,21 @@ func TestSlidSumsHoldTheRationalResultWithinTheBoundsOfTheirTwin(t *testing.T) {
 	}
 }
 
+func TestASlidQuantileHasTheBoundsOfItsTwin(t *testing.T) {
+	random, caller := rand.New(rand.NewPCG(7, 8)), NewCaller()
+	for range 2000 {
+		f, _ := WindowFunctionNamed("quantile_over_time")
+		times, values := drawGauge(random)
+		w, share := windowOf(drawGrid(random).Bucket(random.IntN(8)), times, values), Exactly([]float64{0, 0.3, 0.5, 1, random.Float64()}[random.IntN(5)])
+		got := caller.Call(f, w, share)
+		f.onlySlides = false
+		twin := caller.Call(f, w, share)
+		if !isWithin(got, twin) || !isWithin(twin, got) {
+			t.Fatalf("the quantile %v of %v is %v, and its twin's %v", share.Lower, w, got, twin)
+		}
+	}
+}
+
 // rationalResult returns a window's prediction, or else its variance.
 func rationalResult(name string, w *Window, ahead float64) *big.Rat {
 	mean := func(of func(x, y *big.Rat) *big.Rat) *big.Rat {

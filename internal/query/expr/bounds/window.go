@@ -71,7 +71,7 @@ type WindowFunction struct {
 	carry carrier
 	// slide is how a [Sweep] gives the function, unless that is a change or a slope.
 	slide slider
-	// onlySlides tells that sliding rounds less than Prometheus's code does, so a [Caller] slides through a single window too.
+	// onlySlides tells that sliding may round otherwise than Prometheus's code does, so a [Caller] slides through a single window too.
 	onlySlides bool
 }
 
@@ -107,7 +107,7 @@ var windowFunctions = map[string]WindowFunction{
 	"max_over_time":      {fewest: 1, bound: extreme(greatest), carry: carryBy(greatest), slide: slidePeak(1)},
 	"stddev_over_time":   {fewest: 1, bound: unordered(deviation), slide: slideSpread(false), onlySlides: true},
 	"stdvar_over_time":   {fewest: 1, bound: unordered(variance), slide: slideSpread(true), onlySlides: true},
-	"quantile_over_time": {fewest: 1, bound: (*doubtful).quantile, slide: (*Sweep).slideQuantile},
+	"quantile_over_time": {fewest: 1, bound: (*doubtful).quantile, slide: (*Sweep).slideQuantile, onlySlides: true},
 
 	"first_over_time": {fewest: 1, bound: (*doubtful).first, carry: carryBy(firstOf), slide: pickFirst},
 	"last_over_time":  {fewest: 1, bound: (*doubtful).last, carry: carryBy(lastOf), slide: pickLast},
