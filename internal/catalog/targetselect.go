@@ -81,14 +81,30 @@ const Exported = "exported_"
 // withLabel adds a label to sorted ones. It is renamed for as long as it disagrees with one of them.
 func withLabel(sorted []Label, l Label) []Label {
 	for ; ; l.Name = Exported + l.Name {
-		at, taken := slices.BinarySearchFunc(sorted, l.Name, func(l Label, name string) int { return strings.Compare(l.Name, name) })
-		if !taken {
-			return slices.Insert(sorted, at, l)
+		at := len(sorted) // they are few
+		for at > 0 && isAfter(sorted[at-1].Name, l.Name) {
+			at--
 		}
-		if sorted[at].Value == l.Value {
+		if at == 0 || sorted[at-1].Name != l.Name {
+			sorted = append(sorted, l)
+			for i := len(sorted) - 1; i > at; i-- {
+				sorted[i] = sorted[i-1]
+			}
+			sorted[at] = l
+			return sorted
+		}
+		if sorted[at-1].Value == l.Value {
 			return sorted
 		}
 	}
+}
+
+// isAfter is a > b. Most names differ in their first byte.
+func isAfter(a, b string) bool {
+	if a != "" && b != "" && a[0] != b[0] {
+		return a[0] > b[0]
+	}
+	return a > b
 }
 
 // SelectTargets returns the targets that answer for a metric, unless a fixed label fails a matcher. They are in order of

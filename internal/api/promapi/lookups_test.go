@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
@@ -56,7 +55,7 @@ func TestLookUpsListWhatASearchOfEverySampleDoes(t *testing.T) {
 				name := pick("cpu", "cpu", "rack", "job", "exported_job", "machine", catalog.VariantLabel, fmt.Sprint("rare", rng.IntN(30)))
 				s := seriesOf(pick("slurm_x", "slurm_y", fmt.Sprint("slurm_", rng.IntN(30))), name, pick("a", "b", "", fmt.Sprint(rng.IntN(30))))
 				samples[s] = scrape.Sample{Series: s}
-				all := append(catalog.SeriesLabels(nil, fixed, s), catalog.Label{Name: labels.MetricName, Value: s.Metric()})
+				all := append(catalog.SeriesLabels(nil, fixed, s), catalog.Label{Name: expr.NameLabel, Value: s.Metric()})
 				truth = append(truth, listedSample{*minuteAt(60 * hour), all})
 			}
 			s, err := scrape.New(slices.Collect(maps.Values(samples))...)
@@ -79,7 +78,7 @@ func TestLookUpsListWhatASearchOfEverySampleDoes(t *testing.T) {
 			others += pick(`cpu="a",`, `cpu!="a",`, `rack="a",`, `job!="b",`, `exported_job="a",`, `exported_machine=~".+",`, `site="ayr",`, `rare3!="",`)
 		}
 		from, to := *minuteAt(60 * hours[rng.IntN(3)]), *minuteAt(60 * hours[2+rng.IntN(3)])
-		label := pick("", "", labels.MetricName, "cpu", "rack", "job", "exported_job", "exported_exported_job", "exported___lacuna__", "machine", "rare3")
+		label := pick("", "", expr.NameLabel, "cpu", "rack", "job", "exported_job", "exported_exported_job", "exported___lacuna__", "machine", "rare3")
 		a.checkLookUp(t, truth, label, "{"+others+names+"}", from, to)
 	}
 }

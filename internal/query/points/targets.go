@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -56,6 +57,7 @@ func (w *Worker) addTargets() error {
 		}
 		w.targets.fixedOf, w.targets.failures = nil, nil
 	}()
+	prefetchLabels(w.Sources)
 	if w.Lists() {
 		return w.listTargets()
 	}
@@ -73,6 +75,18 @@ func (w *Worker) addTargets() error {
 		}
 	}
 	return nil
+}
+
+// prefetchLabels asks memory for the labels of some targets, all at once. They lie behind three pointers, which it would otherwise
+// wait for one by one.
+func prefetchLabels(targets []catalog.Source) {
+	for i := range targets {
+		vector.PrefetchAt(targets[i].Target)
+	}
+	for i := range targets {
+		vector.Prefetch(targets[i].Target.Labels)
+		vector.Prefetch(targets[i].Machine.Labels)
+	}
 }
 
 // fix takes the fixed labels of a source in hand.

@@ -63,7 +63,7 @@ func (c *cursor) readVocabulary(room *Room) (*vocabulary, error) {
 			err = c.eachName(addLabels)
 		}
 		if errors.Is(err, errTooMany) {
-			c.band.vocabulary.Store(&noVocabulary)
+			c.vocabulary.Store(&noVocabulary)
 			return nil, nil
 		}
 		if err != nil {
@@ -75,7 +75,7 @@ func (c *cursor) readVocabulary(room *Room) (*vocabulary, error) {
 		hash.Write([]byte(prefix + strings.Join(labels, prefixEnd) + "\xfe")) // UTF-8 has neither byte
 	}
 	v.id = vocabularyID(hash.Sum(nil))
-	c.band.vocabulary.Store(new(v.id))
+	c.vocabulary.Store(new(v.id))
 	if room != nil {
 		v = room.vocabularies.Add(v.id, v, int64(size))
 	}
