@@ -69,10 +69,9 @@ func (w witness) Pardon(ctx context.Context, p replica.Placement, seat int, pard
 // shardReports tells the inventory how far this node has come with its shards, which paces moves.
 func (n *Node) shardReports() map[int]placement.ShardReport {
 	reports := map[int]placement.ShardReport{}
-	sized := n.Features() >= placement.DatedFeatures
 	for _, s := range n.shardStatus() {
 		r := placement.ShardReport{Serving: s.Serving, Generation: s.Generation, Excludes: s.Excludes, Copied: s.Copied, Progress: s.Progress}
-		if sized {
+		if n.Features() >= placement.DatedFeatures {
 			r.Bytes = s.Bytes
 		}
 		reports[s.Shard] = r

@@ -31,3 +31,11 @@ func TestAShardIsStoppedOnlyIfNoTwoReplicasServeTogether(t *testing.T) {
 		}
 	}
 }
+
+// The keeper answers the leader while it is still being opened.
+func TestANodeReportsBeforeItHasAKeeper(t *testing.T) {
+	var n Node
+	if shards, disk := n.shardReports(), n.disk(); len(shards) > 0 || disk.Room != 0 {
+		t.Errorf("it reports %v on %+v", shards, disk)
+	}
+}

@@ -142,7 +142,7 @@ type caching int
 const (
 	// homeFiles are cached by each shard's home.
 	homeFiles caching = iota
-	// recentFiles are those of the last sharedDays, and hotFiles those of a hot site. All replicas cache both.
+	// All replicas cache recentFiles, which are of the last sharedDays, and hotFiles, which are of a hot site.
 	recentFiles
 	hotFiles
 )

@@ -64,7 +64,7 @@ func (v *survey) look(node string) *candidate {
 	return c
 }
 
-// replicas returns those of a shard, the home first. One that has been tried has no candidate.
+// replicas returns a shard's replicas, the home first. A replica that has been tried has no candidate.
 func (v *survey) replicas(shard *placement.Shard) (all [placement.Replicas]replica) {
 	nearest, anyReady := farCost, false
 	for i, node := range shard.Ordered() {
