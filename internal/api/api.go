@@ -23,6 +23,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/usage"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -51,6 +52,7 @@ type Config struct {
 	Keeper   *keeper.Keeper
 	Ingest   *ingest.Service
 	Queries  *query.Service
+	Kept     *expr.Kept // may be nil
 	Account  *memory.Account
 	Ledger   *usage.Ledger
 	Registry *prometheus.Registry

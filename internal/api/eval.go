@@ -19,7 +19,7 @@ import (
 const evaluatedSeriesBytes, evaluatedPointBytes, evaluatedLabelBytes = 1 << 10, 200, 80
 
 func (s *server) engine() *expr.Engine {
-	return &expr.Engine{Archive: s.Queries, Inventory: countedInventory{s.Keeper}, Now: s.Keeper.Now, Later: s.Keeper.Later}
+	return &expr.Engine{Archive: s.Queries, Kept: s.Kept, Inventory: countedInventory{s.Keeper}, Now: s.Keeper.Now, Later: s.Keeper.Later}
 }
 
 func (s *server) eval(w http.ResponseWriter, r *http.Request) error {

@@ -57,6 +57,8 @@ type Config struct {
 	MachineUptime func() steady.Micros
 	// KernelClock, if set, tells whether a time service keeps the wall clock.
 	KernelClock kernelclock.Reader
+	// AlwaysKeepSteps keeps the steps of every range in PromQL, however little that gains. It is for tests.
+	AlwaysKeepSteps bool
 	// NoPrograms leaves all operators of an expression to the asked node. It is for tests that compare both ways.
 	NoPrograms bool
 	// TidyEvery replaces the minutes that pass between checkpoints, and before expiry relies on a snapshot

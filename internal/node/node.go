@@ -206,9 +206,11 @@ func (n *Node) assemble() (err error) {
 	n.transport.Handle(methodStatus, n.serveStatus)
 	n.transport.Handle(methodUsage, n.serveUsage)
 	n.registerMetrics()
+	kept := expr.NewKept(cfg.stepsMemory(), n.registry)
+	kept.Always = cfg.AlwaysKeepSteps
 	n.http = &http.Server{
 		Handler: api.New(api.Config{
-			Node: n, Keeper: n.keeper, Ingest: n.ingest, Queries: n.queries, Account: n.account, Ledger: n.ledger,
+			Node: n, Keeper: n.keeper, Ingest: n.ingest, Queries: n.queries, Kept: kept, Account: n.account, Ledger: n.ledger,
 			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil, Guests: cfg.Guests,
 		}),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {

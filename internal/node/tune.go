@@ -30,6 +30,9 @@ func (r Resources) requestMemory() int64 { return r.Memory / 3 }
 // totalsMemory returns what running totals may take. They live long, so they hardly add to the garbage between collections.
 func (r Resources) totalsMemory() int64 { return r.Memory / 16 }
 
+// stepsMemory returns what the kept steps of PromQL's ranges may take.
+func (r Resources) stepsMemory() int64 { return r.Memory / 32 }
+
 // maxConnections returns how many connections clients may keep open. Of the descriptors, a quarter is
 // for day files, and an eighth for the log, the peers and files that are being written.
 func (r Resources) maxConnections() int {

@@ -40,6 +40,8 @@ type PartAnswer struct {
 	Replies [][]byte
 	// NoMatch has the refusal of each selector that matches no source, and nil for the others.
 	NoMatch []error
+
+	selectors []*chosen
 }
 
 // CodeNotInParts marks an error after which the asked node is to evaluate the operators by itself, a selector at a time.
@@ -70,7 +72,7 @@ func (e *Service) Parts(ctx context.Context, asker string, parts []Part) (_ []Pa
 		held.Release()
 		got = outcome{}
 	}
-	all, selectors := []*chosen{}, make([][]*chosen, len(parts))
+	var all []*chosen
 	defer func() {
 		for _, c := range all {
 			c.planner.close()
@@ -83,7 +85,7 @@ func (e *Service) Parts(ctx context.Context, asker string, parts []Part) (_ []Pa
 		answers[i].NoMatch = make([]error, len(part.Selectors))
 		for k, q := range part.Selectors {
 			c := &chosen{Question: q, noMatch: &answers[i].NoMatch[k]}
-			selectors[i] = append(selectors[i], c)
+			answers[i].selectors = append(answers[i].selectors, c)
 			if q.To <= 0 {
 				continue
 			}
@@ -99,7 +101,7 @@ func (e *Service) Parts(ctx context.Context, asker string, parts []Part) (_ []Pa
 		if err != nil || len(planned) == 0 {
 			return answers, putBack, err
 		}
-		got, err = e.gatherParts(ctx, asker, parts, selectors, planned, held)
+		got, err = e.gatherParts(ctx, asker, parts, answers, planned, held)
 		stale, isStale := errors.AsType[*staleError](err)
 		if !isStale {
 			for _, c := range planned {
@@ -115,7 +117,9 @@ func (e *Service) Parts(ctx context.Context, asker string, parts []Part) (_ []Pa
 	}
 }
 
-func isOneQuestion(parts []Part) bool { return len(parts) == 1 && parts[0].Program == nil }
+func isOneQuestion(parts []Part) bool {
+	return len(parts) == 1 && parts[0].Program == nil && parts[0].Selectors[0].Block == 0
+}
 
 // planTogether plans some selectors on one revision of the inventory, and returns those that match.
 func planTogether(all []*chosen, final bool) (planned []*chosen, _ error) {
@@ -146,7 +150,7 @@ func planTogether(all []*chosen, final bool) (planned []*chosen, _ error) {
 }
 
 func (e *Service) gatherParts(
-	ctx context.Context, asker string, parts []Part, selectors [][]*chosen, planned []*chosen, held *memory.Reservation,
+	ctx context.Context, asker string, parts []Part, answers []PartAnswer, planned []*chosen, held *memory.Reservation,
 ) (outcome, error) {
 	call := e.newCall(planned[0].plan, asker, methodParts)
 	for _, c := range planned {
@@ -157,14 +161,14 @@ func (e *Service) gatherParts(
 		call.plan.cachedByAll = call.plan.cachedByAll && c.plan.cachedByAll
 	}
 	for i := range parts {
-		if len(parts[i].Apart) > 0 && !areApart(selectors[i], parts[i].Apart) {
+		if len(parts[i].Apart) > 0 && !areApart(answers[i].selectors, parts[i].Apart) {
 			return outcome{}, ErrNotApart
 		}
 	}
 	if len(call.costs) == 0 {
 		return outcome{}, nil
 	}
-	call.body = func(shards []int) message { return newPartsRequest(parts, selectors, shards) }
+	call.body = func(shards []int) message { return newPartsRequest(parts, answers, shards) }
 	if isOneQuestion(parts) {
 		call.method = methodPoints
 		call.body = func(shards []int) message { return newPointsRequest(planned[0].Question, call.plan, shards) }
@@ -236,11 +240,11 @@ type partRequest struct {
 	Program   string
 }
 
-func newPartsRequest(parts []Part, selectors [][]*chosen, shards []int) *partsRequest {
+func newPartsRequest(parts []Part, answers []PartAnswer, shards []int) *partsRequest {
 	body := make(partsRequest, len(parts))
 	for i := range parts {
 		body[i].Program = string(parts[i].Program)
-		for _, c := range selectors[i] {
+		for _, c := range answers[i].selectors {
 			body[i].Selectors = append(body[i].Selectors, *newPointsRequest(c.Question, cmp.Or(c.plan, new(plan)), shards))
 		}
 	}
@@ -253,6 +257,7 @@ func (r *partsRequest) code(c *coder) {
 		codeList(c, &part.Selectors, func(c *coder, s *pointsRequest) {
 			s.codeFirst(c)
 			s.codeRest(c)
+			codeNumber(c, &s.Question.Block)
 		})
 	})
 }
@@ -298,6 +303,8 @@ func (e *Service) scanPart(ctx context.Context, asker string, part *partRequest,
 		questions[i], sources[i] = &part.Selectors[i].Question, selected
 	}
 	switch {
+	case part.Program == "" && len(questions) == 1 && questions[0].Block > 0:
+		return e.scanner.ScanDigests(ctx, questions[0], sources[0], in)
 	case part.Program == "" && len(questions) == 1:
 		return e.scanner.ScanPoints(ctx, questions[0], sources[0], in)
 	case e.Programs == nil:

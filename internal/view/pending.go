@@ -1,11 +1,8 @@
 package view
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -127,14 +124,18 @@ func (p *Pending) read(shard Shard, sources []catalog.Source, use func(*Reader, 
 var pendingReaders = sync.Pool{New: func() any { return new(Reader) }}
 
 func (p *Pending) window(s *catalog.Source) model.Span {
-	from := p.Span.From
+	return model.Span{From: max(p.Span.From-p.reachOf(s), p.Declared.HorizonOf(s.Metric), 0), To: p.Span.To}
+}
+
+// reachOf returns how much time before the span counts for a source.
+func (p *Pending) reachOf(s *catalog.Source) (reach int64) {
 	if p.Reach != OwnSpan {
-		from -= s.Reach()
+		reach = s.Reach()
 	}
 	if p.Reach == AnySpan && s.Target != nil {
-		from -= s.Period
+		reach += s.Period
 	}
-	return model.Span{From: max(from, p.Declared.HorizonOf(s.Metric), 0), To: p.Span.To}
+	return reach
 }
 
 // eachEarlier visits the terms before source i, for as long as its level rests on their holes.
@@ -171,11 +172,7 @@ func (p *Pending) mayFill(s *catalog.Source, holes []model.Hole) bool {
 func digestOf(s *catalog.Source, holes []model.Hole, window model.Span) (digest uint64) {
 	for _, h := range holes {
 		part, counts := h.Span().Intersect(window), h.Counts(s.Period, window)
-		b := make([]byte, 0, 48)
-		for _, n := range [...]int64{int64(s.ID), part.From, part.To, counts.AtLeast, counts.InGaps, counts.InTail} {
-			b = binary.LittleEndian.AppendUint64(b, uint64(n))
-		}
-		digest += xxh3.Hash(b)
+		digest += hashOf(int64(s.ID), part.From, part.To, counts.AtLeast, counts.InGaps, counts.InTail)
 	}
 	return digest
 }

@@ -41,10 +41,24 @@ func (c *Cache[K, V]) Add(key K, value V, bytes int64) V {
 	if kept, found := c.values.Get(key); found {
 		return kept.value
 	}
+	c.add(key, value, bytes)
+	return value
+}
+
+// Replace keeps a value in place of any that the key has.
+func (c *Cache[K, V]) Replace(key K, value V, bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old, _ := c.values.Peek(key)
+	c.values.Remove(key)
+	c.free += old.bytes
+	c.add(key, value, bytes)
+}
+
+func (c *Cache[K, V]) add(key K, value V, bytes int64) {
 	for c.free -= bytes; c.free < 0 && c.values.Len() > 0; {
 		_, oldest, _ := c.values.RemoveOldest()
 		c.free += oldest.bytes
 	}
 	c.values.Add(key, sized[V]{value, bytes})
-	return value
 }

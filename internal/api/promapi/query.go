@@ -39,7 +39,7 @@ func (s *server) ranged(r *http.Request) (reply, error) {
 		return reply{}, wire.Invalidf(
 			"the range has %d steps, limit %d: choose a longer step", (end-start)/step, wire.MaxSteps)
 	}
-	request := expr.Request{At: expr.Range(start, end, step), End: end, Settling: expr.LeaveOut}
+	request := expr.Request{At: expr.Range(start, end, step), End: end, Settling: expr.LeaveOut, Slides: r.Form.Get("nocache") != "1"}
 	return s.evaluate(r, f, request, parser.ValueTypeMatrix)
 }
 

@@ -79,9 +79,9 @@ func (w *world) newHost(name string, number int, peers map[string]string) *host 
 		Name: name, Dir: filepath.Join(w.newFolder(), "data"), Resources: node.Resources{Cores: 2, Memory: 8 << 30},
 		Listen: address(number, 7700), PeerListen: address(number, 7701), Peers: peers,
 		Retention: retention, ReplaceAfter: replaceAfter, Markers: new(marker.Memory),
-		AuditTotals: true,
-		SealAtOnce:  number%3 != 1, // so answers are compared between nodes that seal and one that does not
-		Now:         func() time.Time { return time.Now().Add(time.Duration(h.ahead.Load())).Round(0) },
+		AuditTotals: true, AlwaysKeepSteps: true,
+		SealAtOnce: number%3 != 1, // so answers are compared between nodes that seal and one that does not
+		Now:        func() time.Time { return time.Now().Add(time.Duration(h.ahead.Load())).Round(0) },
 		MachineUptime: func() steady.Micros {
 			return steady.Of(time.Second + time.Since(time.UnixMilli(h.booted.Load())).Truncate(time.Second))
 		},

@@ -35,6 +35,7 @@ type Archive interface {
 	Cells(ctx context.Context, r query.Request, use func(*render.Answer) error) error
 	Points(ctx context.Context, asker string, q *points.Question, use func([]points.Row) error) error
 	Parts(ctx context.Context, asker string, parts []query.Part) (_ []query.PartAnswer, release func(), _ error)
+	Vouch(ctx context.Context, asker string, questions []*points.Question, block int64) (*query.Voucher, error)
 	OverruledMatchers(ctx context.Context, c query.SeriesChoice) ([]int, error)
 	CheckUnambiguous(ctx context.Context, c query.SeriesChoice, label string, grouped bool) error
 	// Targets, Narrow and Run work in the asker's share of the cores.
@@ -59,6 +60,8 @@ type Engine struct {
 	Inventory Inventory
 	// StretchPoints is how many points a part of an expression should have at once. Default: 4 million.
 	StretchPoints int
+	// Kept, if set, has the steps of recent ranges.
+	Kept *Kept
 	// Now tells the present.
 	Now func() time.Time
 	// Later, if set, replaces Now for [LeaveOut]. Where the present is in doubt between two times, it tells the later,
@@ -107,6 +110,8 @@ type Request struct {
 	MustMatch bool
 	// OpenLabels are some that the expression groups or matches by. Each gets a warning if no series that is found has it.
 	OpenLabels []string
+	// Slides tells that the range may be asked for again, a little later.
+	Slides bool
 	// Estimate asks for [Result.Estimates]. It needs one instant.
 	Estimate bool
 	// Line, unless empty, has each uncertain point replaced by one figure or dropped. Only a warning then tells of it.
@@ -198,8 +203,8 @@ type evaluation struct {
 	// at which the part in hand is being evaluated. Both are nil unless holes are ignored.
 	incomplete, lacking points.Steps
 	holesUnreported     bool
-	// hidden has the unseen series of the result, by the first step of their stretch.
-	hidden map[int]vector
+	// hidden has the unseen series of the result.
+	hidden vector
 	// overflowed tells that an attempt ended with errOverflow, and manyNames that one did with errManyNames.
 	overflowed, manyNames bool
 	// instancesRepeat and notInParts are likewise for [evaluation.withoutParts].

@@ -58,6 +58,10 @@ func (a emptyArchive) Parts(ctx context.Context, asker string, parts []query.Par
 	return answers, func() {}, nil
 }
 
+func (emptyArchive) Vouch(context.Context, string, []*points.Question, int64) (*query.Voucher, error) {
+	return nil, query.ErrNoVoucher
+}
+
 func (emptyArchive) OverruledMatchers(context.Context, query.SeriesChoice) ([]int, error) {
 	return nil, nil
 }

@@ -7,8 +7,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
-	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
-	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -282,62 +280,4 @@ func (e *evaluation) stretchLength(p *program, at Instants) (int, error) {
 			c.scanned*stretches, int64(maxScanned), remedy)
 	}
 	return length, nil
-}
-
-// run evaluates a program a stretch at a time, so that only the result grows with the range.
-func (e *evaluation) run(p *program, at Instants) (all vector, _ error) {
-	length, err := e.stretchLength(p, at)
-	if err != nil {
-		return nil, err
-	}
-	before, index := e.held, map[string]int{}
-	hidden := map[int]vector{} // the unseen series of each stretch, by its first step
-	var hiddenBytes int64
-	e.ruled = make(points.Steps, at.Count)
-	if p.holes == ignoreHoles {
-		e.incomplete = make(points.Steps, at.Count)
-	}
-	for first := 0; first < at.Count; first += length {
-		e.stretch = first
-		if p.holes == ignoreHoles {
-			e.lacking = e.incomplete[first:min(first+length, at.Count)]
-		}
-		v, err := e.evaluateStretch(p, at.after(first).head(length))
-		if err != nil {
-			return nil, err
-		}
-		_, hidden[first] = v.parted()
-		if length == at.Count {
-			all = v
-			break
-		}
-		hiddenBytes += hidden[first].bytes()
-		for _, s := range v {
-			key := string(everyLabel.keyOf(nil, s))
-			if _, found := index[key]; !found {
-				if err := e.reserve(len(all), 1, at.Count); err != nil {
-					return nil, err
-				}
-				index[key], all = len(all), append(all, Series{s.Labels, make([]bounds.Point, at.Count), opening(s.open(), nil), s.passing})
-			}
-			all[index[key]].passAlso(s)
-			copy(all[index[key]].Points[first:], s.Points)
-		}
-		if err := e.hold(before + all.bytes() + hiddenBytes); err != nil {
-			return nil, err
-		}
-	}
-	listed, _ := all.parted()
-	for first, some := range hidden {
-		if err := e.lend(listed, some, first); err != nil {
-			return nil, err
-		}
-	}
-	if p.holes == boundHoles {
-		e.hidden = hidden
-	}
-	if all, err = all.shown(); err != nil {
-		return nil, err
-	}
-	return all, e.hold(before + all.bytes() + hiddenBytes)
 }

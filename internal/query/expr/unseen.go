@@ -345,9 +345,8 @@ func (e *evaluation) ruleOut(v vector) error {
 	return err
 }
 
-// lend lets each series of a vector be any of some unseen ones that it fits, where it is not certain. Those begin at its
-// step first.
-func (e *evaluation) lend(v, hidden vector, first int) error {
+// lend lets each series of a vector be any of some unseen ones that it fits, where it is not certain.
+func (e *evaluation) lend(v, hidden vector) error {
 	if len(hidden) == 0 {
 		return nil
 	}
@@ -365,7 +364,7 @@ func (e *evaluation) lend(v, hidden vector, first int) error {
 			}
 			for step := range hidden[j].Points {
 				if hidden[j].Points[step].Presence != bounds.Absent && (ruledOut == nil || !ruledOut[step]) {
-					orElse(&v[i].Points[first+step], hidden[j].Points[step])
+					orElse(&v[i].Points[step], hidden[j].Points[step])
 				}
 			}
 		}
@@ -410,7 +409,7 @@ func (e *evaluation) throughTime(v vector) (own [][]int32, _ error) {
 			}
 		}
 	})
-	return own, cmp.Or(err, e.lend(v, hidden, 0))
+	return own, cmp.Or(err, e.lend(v, hidden))
 }
 
 // keepOwn drops the points of the windows that hold none of some steps. There the series is among the unseen.
@@ -441,10 +440,8 @@ func (e *evaluation) listAlso(result *Result, others vector) error {
 	_, index := everyLabel.split(result.Series)
 	var more vector
 	steps := 0
-	for first, hidden := range e.hidden {
-		if len(hidden) > 0 {
-			steps = max(steps, result.At.Count, first+len(hidden[0].Points))
-		}
+	if len(e.hidden) > 0 {
+		steps = len(e.hidden[0].Points)
 	}
 	for _, s := range others {
 		if _, listed := index[string(everyLabel.key(nil, s.Labels))]; listed || steps == 0 {
@@ -455,10 +452,8 @@ func (e *evaluation) listAlso(result *Result, others vector) error {
 		}
 		more = append(more, Series{Labels: s.Labels, Points: make([]bounds.Point, steps)})
 	}
-	for first, hidden := range e.hidden {
-		if err := e.lend(more, hidden, first); err != nil {
-			return err
-		}
+	if err := e.lend(more, e.hidden); err != nil {
+		return err
 	}
 	for i := range more {
 		more[i].Points = more[i].Points[:result.At.Count]

@@ -45,14 +45,16 @@ func (v vector) bytes() (n int64) {
 
 // withoutAbsent drops the series that have no point.
 func (v vector) withoutAbsent() vector {
-	return slices.DeleteFunc(v, func(s Series) bool {
-		for i := range s.Points {
-			if s.Points[i].Presence != bounds.Absent {
-				return false
-			}
+	return slices.DeleteFunc(v, func(s Series) bool { return !hasPoint(s.Points) })
+}
+
+func hasPoint(points []bounds.Point) bool {
+	for i := range points {
+		if points[i].Presence != bounds.Absent {
+			return true
 		}
-		return true
-	})
+	}
+	return false
 }
 
 // hold sets the memory that the evaluation has on its request's account.

@@ -50,6 +50,9 @@ func (q *Question) Cost(sources []catalog.Source) time.Duration {
 }
 
 func (q *Question) costOf(s *catalog.Source) time.Duration {
+	if q.Block != 0 {
+		return seriesCost / 2
+	}
 	if q.Function == LabelNames || q.Lists() && !q.By.AllBut && len(q.By.Listed) <= 1 { // which mostly ends at the sieve
 		return seriesCost * time.Duration(2+min(q.Range().Length()/model.Day, 400))
 	}

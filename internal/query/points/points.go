@@ -54,6 +54,9 @@ type Question struct {
 	MaxRows int64
 	// Cuts gives a list that has more its first MaxRows, in the order of their labels. Otherwise it is refused.
 	Cuts bool
+	// Block, unless it is 0, asks for no rows. The reply has a digest for each block of so many milliseconds that the range
+	// touches; see view.Pending.AddDigests.
+	Block int64
 	// Only limits the answer to a part. The asked node sees to that, so it does not travel.
 	Only Part
 	// Take, unless it is nil, gets each series in place of the reply. That is for a [Program]. It keeps no argument.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -60,64 +61,89 @@ const worthACore, batchesEachCore = 250 * time.Microsecond, 3
 type member struct {
 	shard, batch int
 	// first is a source of it. Machines with neighbouring sources are stored together.
-	first *catalog.Source
-	cost  time.Duration
+	first    model.SourceID
+	isTarget bool
+	cost     time.Duration
 }
 
 // NewTeam takes the sources that a replica has for each question, and how many of its cores are idle.
 func NewTeam(questions []*Question, selected [][]catalog.Selected, memory level.Memory, idleCores int) *Team {
 	t := &Team{Questions: questions, Memory: memory}
-	eachSource := func(visit func(question, shard int, s *catalog.Source)) {
-		for k, q := range questions {
-			for _, in := range selected[k] {
-				for i := range in.Sources {
-					if q.Concerns(&in.Sources[i]) {
-						visit(k, in.Slice.Shard, &in.Sources[i])
-					}
-				}
-			}
-		}
-	}
-	var members []member
-	var owners []int // of each source
-	type seat struct {
-		shard   int
-		machine string
-	}
-	places := map[seat]int{}
-	eachSource(func(question, shard int, s *catalog.Source) {
-		place, known := places[seat{shard, s.Machine.Name}]
-		if !known {
-			place, members = len(members), append(members, member{shard: shard, first: s})
-			places[seat{shard, s.Machine.Name}] = place
-		}
-		cost := questions[question].costOf(s)
-		members[place].cost, t.Cost = members[place].cost+cost, t.Cost+cost
-		owners = append(owners, place)
-	})
+	members, owners := t.findMembers(selected)
 	batchCost := taskCost
-	if !questions[0].Lists() && len(members) > 0 && members[0].first.Target != nil {
+	if !questions[0].Lists() && len(members) > 0 && members[0].isTarget {
 		t.Cores = min(idleCores, int(t.Cost/worthACore))
 		batchCost = min(max(t.Cost/time.Duration(batchesEachCore*t.Cores+1), worthACore/2), taskCost)
 	}
 	t.makeBatches(members, batchCost)
-	eachSource(func(question, shard int, s *catalog.Source) {
+	t.eachSource(selected, func(question int, in *catalog.Selected, s *catalog.Source) {
 		tasks := &t.Batches[members[owners[0]].batch][question]
 		i := slices.IndexFunc(*tasks, func(task Task) bool { return isAlike(&task.Sources[0], s) })
 		if i < 0 {
-			i, *tasks = len(*tasks), append(*tasks, Task{Shard: shard})
+			i, *tasks = len(*tasks), append(*tasks, Task{Shard: in.Slice.Shard, Sources: make([]catalog.Source, 0, min(len(in.Sources), streamsTogether))})
 		}
 		(*tasks)[i].Sources, owners = append((*tasks)[i].Sources, *s), owners[1:]
 	})
 	for _, batch := range t.Batches {
 		for _, tasks := range batch {
 			for _, task := range tasks {
-				slices.SortFunc(task.Sources, func(a, b catalog.Source) int { return cmp.Compare(a.ID, b.ID) })
+				slices.SortFunc(task.Sources, ByID)
 			}
 		}
 	}
 	return t
 }
+
+func (t *Team) eachSource(selected [][]catalog.Selected, visit func(question int, in *catalog.Selected, s *catalog.Source)) {
+	for k, q := range t.Questions {
+		for i := range selected[k] {
+			in := &selected[k][i]
+			for j := range in.Sources {
+				if q.Concerns(&in.Sources[j]) {
+					visit(k, in, &in.Sources[j])
+				}
+			}
+		}
+	}
+}
+
+// findMembers returns the machines, and the index of each source's.
+func (t *Team) findMembers(selected [][]catalog.Selected) (members []member, owners []int) {
+	most, hasOneKind := 0, len(selected) == 1
+	for _, all := range selected {
+		sources := 0
+		for _, in := range all {
+			sources, hasOneKind = sources+len(in.Sources), hasOneKind && isAlike(&in.Sources[0], &all[0].Sources[0])
+		}
+		most = max(most, sources)
+	}
+	members, owners = make([]member, 0, most), make([]int, 0, most*len(selected))
+	places, before := map[string]int{}, ""
+	if !hasOneKind {
+		places = make(map[string]int, most)
+	}
+	t.eachSource(selected, func(question int, in *catalog.Selected, s *catalog.Source) {
+		// A machine's sources follow each other, unless other slices or metrics have some.
+		name, isScattered := s.Machine.Name, in.Terms || !hasOneKind
+		place, known := len(members)-1, name == before
+		if isScattered {
+			place, known = places[name]
+		}
+		if !known || members[place].shard != in.Slice.Shard {
+			place, members = len(members), append(members, member{shard: in.Slice.Shard, first: s.ID, isTarget: s.Target != nil})
+			if isScattered {
+				places[name] = place
+			}
+		}
+		cost := t.Questions[question].costOf(s)
+		members[place].cost, t.Cost = members[place].cost+cost, t.Cost+cost
+		owners, before = append(owners, place), name
+	})
+	return members, owners
+}
+
+// ByID orders sources as a reader needs them.
+func ByID(a, b catalog.Source) int { return cmp.Compare(a.ID, b.ID) }
 
 func isAlike(a, b *catalog.Source) bool {
 	return a.Target != nil && b.Target != nil || a.Target == nil && b.Target == nil && a.Metric == b.Metric
@@ -130,13 +156,13 @@ func (t *Team) makeBatches(members []member, batchCost time.Duration) {
 		inOrder[i] = &members[i]
 	}
 	slices.SortFunc(inOrder, func(a, b *member) int {
-		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.first.ID, b.first.ID))
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.first, b.first))
 	})
 	var cost time.Duration
 	size := 0
 	for i, m := range inOrder {
 		m.batch, cost, size = len(t.Batches), cost+m.cost, size+1
-		full := cost >= batchCost && (m.first.Target != nil || size%streamsTogether == 0 || cost >= 20*taskCost)
+		full := cost >= batchCost && (m.isTarget || size%streamsTogether == 0 || cost >= 20*taskCost)
 		if full || i == len(inOrder)-1 || inOrder[i+1].shard != m.shard {
 			t.Batches = append(t.Batches, make([][]Task, len(t.Questions)))
 			cost, size = 0, 0
