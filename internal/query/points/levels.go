@@ -134,7 +134,7 @@ func (w *Worker) goesOn(k int) bool {
 	if source.Machine.Term() > 1 && (source.Carried || source.Start <= source.Machine.Seam(source.Period)) {
 		return true
 	}
-	return k > 0 && (w.Sources[w.chain[k-1]].Metric == source.Metric || w.Sources[w.chain[k-1]].End >= source.Start)
+	return k > 0 && w.Sources[w.chain[k-1]].End >= source.Start
 }
 
 func (w *Worker) standInSlot(k int, st *model.Stretch, instant int64) stand {

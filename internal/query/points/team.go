@@ -48,6 +48,9 @@ type Asker func(index int, q *Question) (reply []byte, _ error)
 // Concerns tells whether a source has a say in the question's range.
 func (q *Question) Concerns(s *catalog.Source) bool {
 	span := q.Range()
+	if q.Function == Level && s.Target != nil { // the next source's first slot depends on it; see [Worker.goesOn]
+		span.From -= s.Period
+	}
 	return s.Start < span.To && s.HeldTo() > span.From
 }
 
