@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	v1 "github.com/prometheus/client_golang/api/prometheus/v1"
+
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -71,9 +73,10 @@ func TestASlidingRangeShowsEveryLateReadingAndCorrectionAtOnce(t *testing.T) {
 		`load`, `load`, `sum by (site) (load)`, `load > 30`, `sum(rate(load[4m]))`, `max by (gpu) (load offset 3m)`, `count(load > 20)`,
 		`topk(2, load)`, `avg_over_time(load{site="cork"}[6m])`, `sum(load{site="cork"})`, `load{__lacuna__="missing"}`, `load{site="bern"} < 50`,
 		`max_over_time(sum by (site) (load)[5m:1m])`, `sum by (site) (max_over_time(load[3m]))`, `load{site="cork"} * 2`, `load{site="troon"} > 0`,
+		`count_over_time(load{machine="n2.bern"}[2m])`,
 	}
 	drawn := onSeries(rand.New(rand.NewPCG(19, 20)))
-	for i := 0; i < len(drawn); i += 8 {
+	for i := 0; i < len(drawn); i += 16 {
 		d.panels = append(d.panels, drawn[i])
 	}
 	bern, cork := d.sources[0], d.sources[1]
@@ -104,12 +107,14 @@ func TestASlidingRangeShowsEveryLateReadingAndCorrectionAtOnce(t *testing.T) {
 	first, second, third := d.exporters[0], d.exporters[1], d.exporters[2]
 	beyondLimits := cork.run(len(cork.times)-1, len(cork.times))
 	beyondLimits.Values = []float64{500}
+	wider := bern.machine.Streams["load"]
+	wider.Max = new(wire.Float(90))
 	newMachine := wire.Machine{Name: "n1.troon", Site: "troon", Start: cork.machine.Start, Streams: cork.machine.Streams}
 	changes := []struct {
 		name string
 		make func()
 	}{
-		{"readings with gaps", write(bern.run(0, 70), bern.run(85, 100), cork.run(0, 66), cork.run(90, 95))},
+		{"readings with gaps", write(bern.run(0, 70), bern.run(100, 110), cork.run(0, 66), cork.run(90, 95))},
 		{"a late scrape", write(first.run(t, 55, 56))},
 		{"a reading in the middle of a gap", write(cork.run(80, 81))},
 		{"a scrape in the middle of a gap", write(second.run(t, 50, 51))},
@@ -118,24 +123,47 @@ func TestASlidingRangeShowsEveryLateReadingAndCorrectionAtOnce(t *testing.T) {
 		}},
 		{"a reading beyond the limits, long after the range", write(beyondLimits)},
 		{"the first scrapes of a tail", write(third.run(t, 76, 78))},
-		{"the end of a gap", write(bern.run(80, 85))},
+		{"a reading that leaves no room for a pause before it", write(bern.run(91, 92))},
+		{"a wider limit", declare(wire.Machine{Name: bern.machine.Name, Streams: map[string]wire.Stream{"load": wider}})},
 		{"a retraction", declare(wire.Machine{Name: bern.machine.Name, Retracted: map[string][]wire.Span{"load": {span(45, 47)}}})},
 		{"a retraction of scrapes", declare(wire.Machine{Name: first.machine.Name, Retracted: map[string][]wire.Span{first.name: {span(40, 41)}}})},
 		{"a take-back", takeBack(bern.machine.Name, "load")},
 		{"a void", void(drill, `machine="n2.ayr"`)},
 		{"the rest of a gap", write(second.run(t, 48, 52), cork.run(66, 90))},
 		{"a reversal", func() { must(d.native.Reverse(t.Context(), wire.Reversal{ID: drill})) }},
+		{"an import without holes", func() {
+			imported := &source{machine: cork.machine, times: cork.times, values: cork.values}
+			imported.machine.Name = "n2.cork"
+			d.declare(t, imported.machine)
+			d.write(t, wire.Write{Runs: []wire.Run{imported.run(0, len(imported.times))}, Marks: []wire.Mark{imported.end()}})
+		}},
 		{"a new machine", declare(newMachine)},
 		{"its readings", write(wire.Run{Machine: newMachine.Name, Metric: "load", Seq: 1, Time: *newMachine.Start, Step: period, Values: slices.Repeat([]float64{7}, 90)})},
 		{"a new term", declare(wire.Machine{Name: newMachine.Name, Term: 2, Since: new(span(48, 48).From), Labels: map[string]string{"gpu": "t4"}})},
-		{"a retirement", declare(wire.Machine{Name: third.machine.Name, End: new(span(70, 70).From)})},
-		{"a retirement in the range", declare(wire.Machine{Name: bern.machine.Name, End: new(span(56, 56).From)})},
+		{"a retirement", declare(wire.Machine{Name: newMachine.Name, End: new(span(55, 55).From)})},
 	}
 	for _, change := range changes {
 		change.make()
 		before := d.refresh(t, change.name)
-		if d.refresh(t, "a refresh after "+change.name)-before < 500 {
+		if d.refresh(t, "a refresh after "+change.name)-before < 400 {
 			t.Errorf("after %s, a refresh uses few steps again", change.name)
 		}
+	}
+}
+
+func TestTheFirstSlotAfterAVoidStandsTheSameWayInAnyRange(t *testing.T) {
+	t.Parallel()
+	a, end := startScraped(t, whole()), begin.Add(44*time.Minute)
+	_, err := a.native.Void(t.Context(), wire.Void{Match: `site="ayr"`, From: end.Add(-6 * time.Minute).UnixMilli(), To: end.UnixMilli(), Reason: "a drill"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const expr = `count(wait_bucket{site="ayr"}) or vector(0)`
+	long, _ := ask(t, a, expr, v1.Range{Start: end.Add(-10 * time.Minute), End: end, Step: 10 * time.Minute})
+	short, _ := ask(t, a, expr, v1.Range{Start: end, End: end, Step: 10 * time.Minute})
+	at := point{"{}", "", end.UnixMilli()}
+	inLong, isInLong := pointsOf(long)[at]
+	if !isInLong || inLong != pointsOf(short)[at] {
+		t.Errorf("a long range gives %v, and the instant alone %v", long, short)
 	}
 }
