@@ -310,7 +310,7 @@ func (e *Service) scanPart(ctx context.Context, asker string, part *partRequest,
 	case e.Programs == nil:
 		return nil, NotInParts("a node runs no programs")
 	}
-	team := points.NewTeam(questions, sources, in.Memory, e.IdleCores())
+	team := points.NewTeam(questions, sources, in.Memory, e.Cores, e.IdleCores())
 	program, err := e.Programs(ctx, []byte(part.Program), team)
 	if err != nil {
 		return nil, err

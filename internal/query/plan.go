@@ -212,7 +212,7 @@ type planner struct {
 	planned int64
 }
 
-// newPlanner returns one that must be closed.
+// newPlanner returns a planner, which must be closed.
 func (e *Service) newPlanner(ctx context.Context, asker string, s wire.Selection, reach view.Reach) (*planner, error) {
 	NoteEnd(ctx, s.To)
 	e.Asked()
@@ -228,7 +228,7 @@ func (e *Service) newPlanner(ctx context.Context, asker string, s wire.Selection
 
 func (n *planner) close() { n.held.Release() }
 
-// plan returns one on the present inventory.
+// plan returns a plan on the present inventory.
 func (n *planner) plan() (*plan, error) {
 	p, err := n.service.plan(n.ctx, n.asker, n.selection, n.matchers)
 	if err != nil {

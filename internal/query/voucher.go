@@ -26,7 +26,7 @@ type vouched struct {
 	slices      []weak.Pointer[catalog.Slice]
 	corrections []wire.Correction
 	horizon     int64
-	// digests has one for each block of time, from that with the number first on.
+	// digests has a digest for each block of time, from the block with the number first on.
 	first   int64
 	digests []uint64
 }

@@ -52,7 +52,8 @@ func (d *dashboard) refresh(t *testing.T, after string) (reused float64) {
 		params := url.Values{"query": {panel}, "start": {fmt.Sprint(start.Unix())}, "end": {fmt.Sprint(start.Add(36 * time.Minute).Unix())}, "step": {"20"}}
 		address := d.url + [...]string{"", "/observed", "", "/possible"}[i%4] + "/api/v1/query_range?" + params.Encode()
 		got, want := textAt(t, address), textAt(t, address+"&nocache=1")
-		if got != want && !(strings.Contains(got, `"execution"`) && strings.Contains(want, `"execution"`)) { // a refusal names any two series
+		bothRefuse := strings.Contains(got, `"execution"`) && strings.Contains(want, `"execution"`) // and may name other series
+		if got != want && !bothRefuse {
 			same := 0
 			for same < min(len(got), len(want)) && got[same] == want[same] {
 				same++

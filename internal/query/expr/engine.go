@@ -1,10 +1,10 @@
 // Package expr evaluates PromQL with bounds.
 //
-// An expression is compiled to a tree. Each leaf is the largest part that one native question can answer,
-// so that it has the speed of the scan; the replicas also evaluate the functions of a window, and the
-// selectors of series. The operators above work on whole series of [bounds.Point]. What
-// the work will take is estimated from the inventory before any is done, and a long range is evaluated a stretch
-// at a time. journal/bounded-expressions.md has the reasons.
+// An expression is compiled to a tree, whose operators work on whole series of [bounds.Point]. Each largest part that stays
+// within a machine is evaluated by the replicas, with the same operators (local.go, parts.go, remote.go). So is the first half
+// of an aggregation or a top-k above it. A part that one native question can answer has the speed of the scan. What the work
+// will take is estimated from the inventory before any is done. The asked node evaluates the rest a stretch of steps at a
+// time, and uses the steps of a sliding range again (reuse.go). journal/bounded-expressions.md has the reasons.
 package expr
 
 import (
@@ -209,7 +209,7 @@ type evaluation struct {
 	overflowed, manyNames bool
 	// instancesRepeat and notInParts are likewise for [evaluation.withoutParts].
 	instancesRepeat, notInParts bool
-	// answers has those that the replicas have given, by the plan of their parts' first leaves.
+	// answers has what the replicas have given, by the plan of their parts' first leaves.
 	answers map[*plan]*query.PartAnswer
 	// found tells, by the name of each selector with series, whether it has found any.
 	found map[string]bool
@@ -221,7 +221,7 @@ type evaluation struct {
 // onReplica is the state of a replica that evaluates a part. It is zero on the asked node.
 type onReplica struct {
 	team *points.Team
-	// plans has one for each question of the team, and batch answers those for the machines in hand.
+	// plans has the plan of each question of the team, and batch answers the questions for the machines in hand.
 	plans []*plan
 	batch points.Asker
 	// arena is room for points, until the batch ends.
@@ -359,7 +359,8 @@ func (e *evaluation) answer(p *program) (_ *Result, err error) {
 	if result.Series, result.At, err = e.runSettled(p, result.At); err != nil {
 		return nil, err
 	}
-	if result.ruled = e.ruled.HasAny(0, result.At.Count); result.ruled {
+	result.ruled = e.ruled.HasAny(0, result.At.Count)
+	if result.ruled {
 		e.Warn("readings are missing, and could change which series pass where one bound was judged")
 	}
 	result.ordered = p.ordered && e.At.Count == 1

@@ -163,7 +163,7 @@ const mostHalves, mostSpelled = 1 << 16, 1 << 19
 const halfBytes, spelledBytes = int64(unsafe.Sizeof(bounds.Half{})) + 448, 24
 
 func (r *runner) addHalves(out []byte, v vector) ([]byte, error) {
-	how, by, steps := r.Ending.Aggregator, grouping{r.Ending.By.Listed, r.Ending.By.AllBut}, r.remote.At.Count
+	how, by, steps := r.Ending.Aggregator, grouping{r.Ending.By.Listed, r.Ending.By.AllBut}, r.At.Count
 	groups, _ := by.split(v)
 	for _, group := range groups {
 		if len(r.groups) >= max(mostHalves/steps, 16) || r.spelled >= mostSpelled {
@@ -196,7 +196,7 @@ func (r *runner) pay(bytes int64) error {
 	}
 	more := bytes - r.paidHalves
 	r.paidHalves = bytes
-	return r.remote.team.Memory.TryGrow(more)
+	return r.team.Memory.TryGrow(more)
 }
 
 // appendHalves appends a row for each group, and forgets them.

@@ -34,7 +34,7 @@ type Kept struct {
 	reused  prometheus.Counter
 }
 
-// NewKept returns one that takes about so many bytes at most.
+// NewKept returns an empty store of steps, which takes about so many bytes at most.
 func NewKept(bytes int64, registerer prometheus.Registerer) *Kept {
 	return &Kept{
 		ranges: sizedcache.New[string, *keptRange](bytes), largest: bytes / 4,
@@ -58,7 +58,7 @@ type keptRange struct {
 type keptSeries struct {
 	labels labels.Labels
 	open   points.Names
-	// data is that of [Series.append].
+	// data has the bytes of [Series.append].
 	data []byte
 }
 

@@ -35,7 +35,7 @@ func newSieve(end ending, steps int) *sieve {
 	}
 }
 
-// barsOf returns those of a series' group. It returns nil for an unseen series, and for a group that has found no room.
+// barsOf returns the bars of a series' group. It returns nil for an unseen series, and for a group that has found no room.
 func (s *sieve) barsOf(series *Series) []float64 {
 	if series.isUnseen() {
 		return nil

@@ -67,7 +67,7 @@ func (q *Question) costOf(s *catalog.Source) time.Duration {
 	return cost
 }
 
-// NewJob returns that of a question, for some of its tasks.
+// NewJob returns the job of a question, for some of its tasks.
 func (t *Team) NewJob(q *Question, tasks []Task) *Job {
 	j := &Job{Question: q, Tasks: tasks, Reads: q.Range(), team: t, memory: t.Memory, keys: map[string]bool{}}
 	if q.ReportsHoles {

@@ -25,7 +25,8 @@ type Team struct {
 	// Memory grows by what the work holds.
 	Memory level.Memory
 
-	work atomic.Int64
+	work    atomic.Int64
+	maxWork time.Duration
 }
 
 // Task is some sources of one shard, in the order of their ids. Either all are targets, or all are streams of one metric.
@@ -69,9 +70,9 @@ type member struct {
 	cost     time.Duration
 }
 
-// NewTeam takes the sources that a replica has for each question, and how many of its cores are idle.
-func NewTeam(questions []*Question, selected [][]catalog.Selected, memory level.Memory, idleCores int) *Team {
-	t := &Team{Questions: questions, Memory: memory}
+// NewTeam takes the sources that a replica has for each question, how many cores it has, and how many of those are idle.
+func NewTeam(questions []*Question, selected [][]catalog.Selected, memory level.Memory, cores, idleCores int) *Team {
+	t := &Team{Questions: questions, Memory: memory, maxWork: time.Duration(max(cores, 2)) * workEachCore}
 	members, owners := t.findMembers(selected)
 	batchCost := taskCost
 	if !questions[0].Lists() && len(members) > 0 && members[0].isTarget {
@@ -173,14 +174,14 @@ func (t *Team) makeBatches(members []member, batchCost time.Duration) {
 	}
 }
 
-// maxWork is how much processor time a replica may expect to spend on a part of an expression.
-const maxWork = 20 * time.Second
+// workEachCore is how much processor time a replica may expect to spend on a part of an expression, for each of its cores.
+const workEachCore = 10 * time.Second
 
 // Spend notes work that is about to be done, and refuses it past the limit.
 func (t *Team) Spend(work time.Duration) error {
-	if t.work.Add(int64(work)) > int64(maxWork) {
+	if t.work.Add(int64(work)) > int64(t.maxWork) {
 		return wire.TooLargef("the selector of %.200s needs the work of over %d samples on one node: "+
-			"match fewer series, shorten the range, or lengthen the step", t.Questions[0].Metrics, int64(maxWork/sampleCost))
+			"match fewer series, shorten the range, or lengthen the step", t.Questions[0].Metrics, int64(t.maxWork/sampleCost))
 	}
 	return nil
 }

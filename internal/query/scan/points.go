@@ -15,7 +15,7 @@ var pointWorkers = sched.Rooms[points.Worker]{Keep: (*points.Worker).IsSmall}
 
 // ScanPoints returns the rows of some streams and targets, in a buffer that package buffers has lent.
 func (sc *Scanner) ScanPoints(ctx context.Context, q *points.Question, selected []catalog.Selected, in *Input) ([]byte, error) {
-	team := points.NewTeam([]*points.Question{q}, [][]catalog.Selected{selected}, in.Memory, sc.scheduler.IdleCores())
+	team := points.NewTeam([]*points.Question{q}, [][]catalog.Selected{selected}, in.Memory, sc.scheduler.Cores(), sc.scheduler.IdleCores())
 	var tasks []points.Task
 	for _, batch := range team.Batches {
 		tasks = append(tasks, batch[0]...)

@@ -137,6 +137,9 @@ func (s *Scheduler) Backlog() time.Duration {
 // Behind returns for how long some heavy task has always been waiting, so that no background job could begin.
 func (s *Scheduler) Behind() time.Duration { return s.heavy.behind() }
 
+// Cores returns how many cores it keeps busy at most.
+func (s *Scheduler) Cores() int { return s.cores }
+
 // IdleCores returns how many cores have no task at this moment, or only one in the background.
 func (s *Scheduler) IdleCores() int {
 	return max(s.cores-int(s.light.running.Load()+s.heavy.running.Load()), 0)

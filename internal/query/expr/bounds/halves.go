@@ -59,7 +59,7 @@ func (h *Half) spell() *spelled {
 	return h.spelled
 }
 
-// Aggregator is one of PromQL's aggregations, in two halves.
+// Aggregator is an aggregation of PromQL, in two halves.
 type Aggregator string
 
 // Exists tells whether there is such an aggregation.
@@ -298,7 +298,7 @@ func (h *Half) withSigns(sum Point) Point {
 	return sum
 }
 
-// mean is that of the tally and of some possible points. Unless there are crowds, its bounds take those in one by one.
+// mean returns the mean of the tally and of some possible points. Unless there are crowds, its bounds take those in one by one.
 func (h *Half) mean(possible []Point) Point {
 	if len(possible) == 0 {
 		return h.withSigns(h.tally.Finish("avg"))

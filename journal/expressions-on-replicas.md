@@ -1,0 +1,1 @@
+# PromQL on the replicas
