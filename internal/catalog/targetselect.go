@@ -64,12 +64,17 @@ func fixedIn(labels []Label, name string) string {
 func SeriesLabels(dst, fixed []Label, series scrape.Series) []Label {
 	dst = append(dst[:0], fixed...)
 	for name, value := range series.Labels() {
-		if name == VariantLabel {
-			name = Exported + name
-		}
-		dst = withLabel(dst, Label{name, value})
+		dst = WithOwnLabel(dst, Label{name, value})
 	}
 	return dst
+}
+
+// WithOwnLabel adds a series' own label to sorted ones, under the name that answers give it.
+func WithOwnLabel(sorted []Label, l Label) []Label {
+	if l.Name == VariantLabel {
+		l.Name = Exported + l.Name
+	}
+	return withLabel(sorted, l)
 }
 
 // VariantLabel tells a bound from a value in the Prometheus API, so no series keeps a label of that name.

@@ -73,6 +73,7 @@ type sieves struct {
 	// passing lets through the series that may pass the matchers. adding lets through only those whose own labels may add a row too.
 	// It is nil if the question's rows cannot be told apart in that way.
 	passing, adding *series.Sieve
+	names           []string // of the series in hand
 }
 
 // classOf appends a text that is the same for the targets which can share their sieves. The worker has fixed the target.
@@ -182,8 +183,16 @@ func (s *sieves) mayAddValue(own []string) bool {
 	return mayBecome(own, s.w.By.Listed[0]) || s.isNew("")
 }
 
+// mayAddNames tells whether a series with any of some names of labels may add one. It takes each value to differ from all others.
 func (s *sieves) mayAddNames(own []string) bool {
-	return slices.ContainsFunc(own, func(name string) bool { return s.mayBeRenamed(name) || s.isNew(name) })
+	if !slices.ContainsFunc(own, s.mayBeRenamed) {
+		return slices.ContainsFunc(own, s.isNew)
+	}
+	all := slices.Clone(s.fixed)
+	for _, name := range own {
+		all = catalog.WithOwnLabel(all, catalog.Label{Name: name, Value: name})
+	}
+	return slices.ContainsFunc(all, func(l catalog.Label) bool { return s.isNew(l.Name) })
 }
 
 func (s *sieves) mayBeRenamed(name string) bool {
@@ -191,16 +200,11 @@ func (s *sieves) mayBeRenamed(name string) bool {
 }
 
 func (s *sieves) addsNames(one scrape.Series) bool {
+	s.names = s.names[:0]
 	for name := range one.Labels() {
-		if s.mayBeRenamed(name) {
-			all := catalog.SeriesLabels(nil, s.fixed, one)
-			return slices.ContainsFunc(all, func(l catalog.Label) bool { return s.isNew(l.Name) })
-		}
-		if s.isNew(name) {
-			return true
-		}
+		s.names = append(s.names, name)
 	}
-	return false
+	return s.mayAddNames(s.names)
 }
 
 // seeksOwn tells whether the question is whether any series has a certain kind of value of its own for a fixed label.
