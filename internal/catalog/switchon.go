@@ -18,6 +18,7 @@ func (s *Catalog) SwitchOn(features placement.Features, now int64) *Change {
 			e.decideOpenTerms()
 		}
 		if crosses(placement.DatedFeatures) {
+			e.cutHoldsAcrossTerms()
 			e.splitStoredVoids()
 		}
 	})

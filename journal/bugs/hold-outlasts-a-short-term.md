@@ -1,0 +1,13 @@
+# A hold outlasted a short term, and a machine counted twice
+
+**Found by** tracing a list of the seeded world in which a restored archive had 3 readings in a tail, and the first archive 2.
+
+**How it showed.** A metric went from a stream to series, and the machine got another label a moment later. That left a term without any slot between the two.
+In the list that cost only a count. With every reading present, the same three terms gave a complete 20 for 10, for as long as the stream's last reading was held. The fifth version does so too.
+
+**Cause.** A stream's last hold is cut where a target takes its metric up, and the other way round. That looked only at the next term, and at those that a resumed target reaches back into.
+The first archive had made the cut while the middle term still had slots. A restore declares that term empty, so nothing made it. Any term between the two that is shorter than the hold did the same, without a restore.
+
+**Fix.** A hold is cut by whichever later term takes the metric up. An upgrade makes the cuts that stored inventories lack.
+
+**Tests.** `TestNoHoldOutlastsATermIntoTheOtherKind` has both directions and the upgrade, and [the list](../../internal/lab/chaos/testdata/hold-outlasts-an-empty-term.list) the restore. Both fail without the fix.
