@@ -18,10 +18,12 @@ So nothing could be tuned until the benchmark had such data. [The manual](../doc
 | How is a cache kept out? | | A fresh asking moves the steps by 7,013 ms. That defeats any cache of steps, in either store |
 | Processor time | ticks of `/proc`; the scheduler's clock | The clock. A tick is 10 ms, and a machine's panel takes 2 |
 
-Two first results were the judge's faults.
+Two first results were faults of the judge.
 
 - It let a sample count for 45 s from its own time. A hold counts from the beginning of the slot, so the truth now has a stale marker there.
 - It found `deriv` of 2 × 10¹¹ bytes off by 10⁻⁷. The engine adds the raw values and their products with time, which then cancel. Lacuna first takes off the first value. The judge now allows 10⁻⁵ for slopes.
+
+A third favoured the peer. It keeps its cache of answers across a restart, so a second run on the same data found every refresh there, and gave 0.17 in place of 0.24. The cache is now emptied first.
 
 ## 448d370c
 
@@ -32,13 +34,13 @@ The peer is VictoriaMetrics 1.151.0, built with cgo. Each figure is how many tim
 |---|---|---|---|
 | a site and all sites, fresh | 0.54; 0.32 | 0.53; 0.33 | 2 |
 | the same by processor time | 0.53; 0.31 | 0.48; 0.29 | |
-| the same, sliding | 0.26; 0.15 | 0.17; 0.10 | 1.5 |
+| the same, sliding; two runs | 0.26; 0.15, and 0.32; 0.18 | 0.24; 0.14 | 1.5 |
 | one machine, fresh, an hour | 0.55; 0.56 | 0.59; 0.67 | 0.8 |
 | the same, a day | 0.55; 0.59 | 0.38; 0.36 | 0.8 |
 | rules | 0.73; 0.47 | 0.72; 0.49 | 2 |
 | look-ups | 0.07 | 0.13 | 0.5 |
 | the worst fresh panel | 0.035, `quantile_over_time` | 0.036, `stddev_over_time` | 0.5 |
-| the worst sliding panel | 0.0015 | 0.006 | 0.5 |
+| the worst sliding panel | 0.0015 | 0.005 | 0.5 |
 | the worst look-up | 0.0006, `labels` | 0.0008 | |
 
 No question was refused, and 11 million figures agreed with the engine. The ratios are near those of the trial with real replies.

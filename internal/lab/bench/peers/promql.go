@@ -39,7 +39,9 @@ func Prometheus(target string) Peer {
 func VictoriaMetrics(target string) Peer {
 	return Peer{Name: "victoriametrics", copies: copiesOf(target), open: func(ctx context.Context, s setting) (store, error) {
 		p := &promQL{setting: s, base: target, maintenance: []string{"/internal/force_flush"}}
-		if !s.unmerged {
+		if s.unmerged { // its cache of answers may be left from an earlier run
+			p.maintenance = append(p.maintenance, "/internal/resetRollupResultCache")
+		} else {
 			p.maintenance = append(p.maintenance, "/internal/force_merge")
 		}
 		if IsAddress(target) {
