@@ -89,12 +89,8 @@ func (n *Node) standing(shard int) keeper.Standing {
 
 // barrier lets the query service read the replicas.
 func barrier(r *replica.Set) query.Barrier {
-	return func(ctx context.Context, shards []int, wide bool) []query.View {
-		pass := r.Barrier
-		if wide {
-			pass = r.WideBarrier
-		}
-		found := pass(ctx, shards)
+	return func(ctx context.Context, shards []int) []query.View {
+		found := r.Barrier(ctx, shards)
 		views := make([]query.View, len(found))
 		for i, v := range found {
 			views[i] = query.View{Shard: &found[i], Err: v.Err, Peer: v.Peer, Revision: v.Revision}

@@ -190,7 +190,7 @@ func (c *testCluster) node(name string) *testNode {
 
 func (n *testNode) setFault(fault func(ctx context.Context, shard int) error) { n.fault.Store(&fault) }
 
-func (n *testNode) runBarrier(ctx context.Context, shards []int, _ bool) (views []View) {
+func (n *testNode) runBarrier(ctx context.Context, shards []int) (views []View) {
 	for _, shard := range shards {
 		placed := &n.Current().Shards[shard]
 		other := n.cluster.node(placed.Seats[(placed.SeatOf(n.name)+1)%placement.Replicas].Node)

@@ -66,8 +66,8 @@ func TestThePercentileOfADenseSourceIsHeavyWork(t *testing.T) {
 	var onWorker atomic.Bool
 	for _, n := range c.nodes {
 		idle := n.scheduler.IdleCores()
-		n.Serve(func(ctx context.Context, shards []int, wide bool) []View {
-			views := n.runBarrier(ctx, shards, wide)
+		n.Serve(func(ctx context.Context, shards []int) []View {
+			views := n.runBarrier(ctx, shards)
 			for i := range views {
 				views[i].Shard = spiedShard{views[i].Shard, func() {
 					if n.scheduler.IdleCores() < idle {

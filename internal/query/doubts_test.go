@@ -43,8 +43,8 @@ func TestAScanDoubtsPausesThatWereDeclaredUnawareAfterItsBarrier(t *testing.T) {
 						n.revision.Store(known)
 					}
 				}
-				n.Serve(func(ctx context.Context, shards []int, wide bool) []View {
-					views := n.runBarrier(ctx, shards, wide)
+				n.Serve(func(ctx context.Context, shards []int) []View {
+					views := n.runBarrier(ctx, shards)
 					for i := range views {
 						views[i].Shard = overtaken{views[i].Shard, func() { once.Do(write) }}
 					}

@@ -86,7 +86,7 @@ func TestAPeerThatCannotSaveTheInventoryIsPassedOver(t *testing.T) {
 	old := asked.Durable() - 1
 	third.revision.Store(old)
 	hung.dying.Store(true)
-	asked.Serve(func(context.Context, []int, bool) []View {
+	asked.Serve(func(context.Context, []int) []View {
 		return []View{{Shard: c.stores[shard], Peer: hung.name, Revision: old}}
 	})
 	shards, v, err := admit(t.Context(), asked.Service, asked.name, &request{Revision: asked.Durable(), Shards: []int{shard}})

@@ -105,8 +105,8 @@ func TestAPanicInATaskCostsOnlyItsQuestion(t *testing.T) {
 	c := newCluster(t, 3)
 	c.relabelled(200, 1, func(int) int64 { return 1 })
 	for _, n := range c.nodes {
-		n.Serve(func(ctx context.Context, shards []int, wide bool) []View {
-			views := n.runBarrier(ctx, shards, wide)
+		n.Serve(func(ctx context.Context, shards []int) []View {
+			views := n.runBarrier(ctx, shards)
 			for i := range views {
 				views[i].Shard = panickingShard{views[i].Shard}
 			}

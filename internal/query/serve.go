@@ -19,20 +19,18 @@ const (
 	// quickSync is how long a query waits for a near node's inventory before it turns elsewhere.
 	quickSync    = 100 * time.Millisecond
 	syncAttempts = 3
-	// A question about wideSources takes so long that its barriers may wait for those of others.
-	wideSources = 5000
 )
 
 var errStarting = errors.New("the node is still reading its disk")
 
-func (e *Service) views(ctx context.Context, shards []int, wide bool, wait time.Duration) []View {
+func (e *Service) views(ctx context.Context, shards []int, wait time.Duration) []View {
 	barrier := e.barrier.Load()
 	if barrier == nil {
 		return slices.Repeat([]View{{Err: errStarting}}, len(shards))
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	return (*barrier)(ctx, shards, wide)
+	return (*barrier)(ctx, shards)
 }
 
 // admit passes the read barrier for a request, and returns the stores that may be read, by shard.
@@ -41,11 +39,6 @@ func (e *Service) views(ctx context.Context, shards []int, wide bool, wait time.
 // each shard hold the plan's revision before the shard is read, and a newer one on either of them
 // sends the plan back.
 func admit(ctx context.Context, e *Service, from string, r *request) (map[int]view.Shard, replyHead, error) {
-	return admitAs(ctx, e, from, r, false)
-}
-
-// admitAs is admit for a request that may be known to be of a wide question.
-func admitAs(ctx context.Context, e *Service, from string, r *request, wide bool) (map[int]view.Shard, replyHead, error) {
 	deadline := time.Now().Add(2 * patience)
 	if !r.Background {
 		e.Asked()
@@ -62,7 +55,7 @@ func admitAs(ctx context.Context, e *Service, from string, r *request, wide bool
 	for attempt, left := 1, r.Shards; len(left) > 0; attempt++ {
 		var again []int
 		synced := map[[2]string]error{}
-		for i, found := range e.views(ctx, left, wide, min(patience, time.Until(deadline))) {
+		for i, found := range e.views(ctx, left, min(patience, time.Until(deadline))) {
 			err := found.Err
 			if err == nil && (found.Revision < r.Revision || found.Revision > e.Inventory.Durable() && !r.Final) {
 				// A newer revision must come from the peer, but any replica can hold the plan's.
@@ -153,7 +146,7 @@ func (e *Service) scanWith(
 	ctx context.Context, from string, r *request, body *scanRequest,
 	run func(context.Context, *scan.Question, *scan.Input) ([]byte, error),
 ) ([]byte, error) {
-	shards, v, err := admitAs(ctx, e, from, r, body.Question.Sources >= wideSources)
+	shards, v, err := admit(ctx, e, from, r)
 	if err != nil || v.stale || len(shards) == 0 {
 		return encode(&v), err
 	}

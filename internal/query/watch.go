@@ -180,7 +180,7 @@ func (w *watching) catchUpShards(ctx context.Context) error {
 		last, known := w.waiting.caughtUp.Load(shard)
 		return known && now.Sub(last.(time.Time)) < catchUpEvery
 	})
-	for i, found := range w.views(ctx, behind, false, patience) {
+	for i, found := range w.views(ctx, behind, patience) {
 		if found.Err != nil {
 			return found.Err
 		}

@@ -141,7 +141,6 @@ type Set struct {
 	cancel  context.CancelFunc
 	syncing sync.Map // of the nodes whose inventory is being fetched
 	pace    givingPace
-	rounds  timetable
 
 	// Calls from outside hold open for reading while they enter the engine, so that none starts
 	// work once Close waits for it.

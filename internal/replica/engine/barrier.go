@@ -42,20 +42,11 @@ func (r *round) take() (waiting map[int][]func(View)) {
 func (e *Engine) Barrier(shards []int, done func(i int, view View)) {
 	if len(shards) == 1 {
 		e.beginBarrier(shards[0], "", func(view View) { done(0, view) })
-		e.flushOutboxes()
-		return
-	}
-	e.JoinRound(shards, done)
-	e.SendRound()
-}
-
-// JoinRound is Barrier for a request that can wait for others. Its barriers begin with the next round, at the latest at the next tick.
-func (e *Engine) JoinRound(shards []int, done func(i int, view View)) { e.round.join(shards, done) }
-
-// SendRound begins the barriers of all who wait, unless the node is busy.
-func (e *Engine) SendRound() {
-	if e.cfg.Busy == nil || !e.cfg.Busy() || e.closed.Load() {
-		e.beginRound()
+	} else {
+		e.round.join(shards, done)
+		if e.cfg.Busy == nil || !e.cfg.Busy() || e.closed.Load() {
+			e.beginRound()
+		}
 	}
 	e.flushOutboxes()
 }
