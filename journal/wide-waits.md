@@ -10,7 +10,7 @@ Real runs are of three nodes of two cores with 10,000 machines. Other programs s
 
 ## The model
 
-`go test ./internal/query/sched -run ModelOfTheStorm -storms 2 -v` plays the headline's wide questions, at 320 a second in all, on the real scheduler with a virtual clock. Two nodes of four cores are left.
+A test, which [has since gone](the-door.md), played the headline's wide questions, at 320 a second in all, on the real scheduler with a virtual clock. Two nodes of four cores are left.
 For 16 s of 75, questions about over eight days also read a disk, as they do after a kill. The spread of costs is a guess. Each cell is the p99 in ms of a week, labels and 90 days.
 
 | share that they need of the cores; of the disks | 0.5 | 0.7 | 0.9 | 0.5; 0.8 | 0.5; 1.1 |

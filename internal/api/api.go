@@ -55,6 +55,7 @@ type Config struct {
 	Kept     *expr.Kept // may be nil
 	Account  *memory.Account
 	Ledger   *usage.Ledger
+	Excess   *Excess
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
 	// Tokens says that callers need a token. Without it, the node must listen

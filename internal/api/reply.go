@@ -16,6 +16,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/api/promapi"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/usage"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -45,8 +46,14 @@ func (s *server) handler(path string, m methods) http.Handler {
 		if err == nil && s.Tokens && found.need < probe {
 			s.tellRevoked(w)
 		}
+		if err == nil && (found.need == reader || found.need == anyToken) {
+			w.request.User = asker(r)
+		}
 		if err == nil && found.need == reader {
-			w.question = s.Ledger.Begin(asker(r))
+			w.question = s.Ledger.Begin(w.request.User)
+			if s.Queries.Crowded() && s.turnAway(w, r) {
+				return
+			}
 		}
 		if err == nil && s.Tokens && (found.need == overseer || found.need == reader || found.need == anyToken) {
 			err = s.admitReader(w, r)
@@ -149,6 +156,8 @@ type responseWriter struct {
 	// compressor, if set, is to grow before the reply is compressed. sent counts the reply's bytes until then.
 	compressor *memory.Reservation
 	sent       int
+	// request gives it its place in the queue for a slot.
+	request sched.Request
 	// question is the request's entry in the ledger, if it is one.
 	question   *usage.Question
 	parameters url.Values

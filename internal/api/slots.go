@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"hash/maphash"
 	"net"
 	"net/http"
 
@@ -28,11 +27,8 @@ func asker(r *http.Request) string {
 // asking serves a request that needs a slot, and may have a deadline. It queues for the slot when it first has work to do, by when
 // its body has come, and gives that back when its reply begins. So no slot waits for a client.
 func (s *server) asking(serve endpoint, w *responseWriter, r *http.Request) error {
-	ctx, ticket := s.Queries.Begin(r.Context(), asker(r))
+	ctx, ticket := s.Queries.Begin(r.Context(), w.request)
 	defer ticket.Done()
-	if r.ContentLength == 0 { // so the address is the whole question
-		ticket.Question = maphash.Comparable(hostSeed, [2]string{asker(r), r.RequestURI})
-	}
 	w.replying = ticket.Done
 	if value := r.Header.Get(wire.TimeoutHeader); value != "" {
 		timeout, err := wire.ParseTimeout(value)

@@ -36,6 +36,7 @@ func (s *server) answer(plain http.ResponseWriter, r *http.Request, g goal, ask 
 		return found.send(r, nil)
 	}
 	w := plain.(*responseWriter)
+	w.request.Rule = true
 	w.replying() // from here on, each try has a slot and memory of its own
 	waiter := s.Queries.NewWaiter(query.Awaited{Token: callerOf(r).Name(), Asker: asker(r), AnyChange: g.anyChange, Now: s.Keeper.Later})
 	defer waiter.Close()

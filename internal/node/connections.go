@@ -108,6 +108,17 @@ func (cs *connections) arriving() int {
 	return cs.queued.Len()
 }
 
+// newcomers returns how many are about to make their first request, up to some number. Many of a flood never make one.
+func (cs *connections) newcomers(most int) (n int) {
+	const young = 50 * time.Millisecond
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for e := cs.fresh.Back(); e != nil && n < most && time.Since(e.Value.(*clientConn).since) < young; e = e.Prev() {
+		n++
+	}
+	return n
+}
+
 // awaitRoom waits, while patience lasts, until a newcomer can come in without breaking a request. cs.mu is held,
 // except while it waits.
 func (cs *connections) awaitRoom() {

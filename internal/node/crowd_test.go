@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lacuna-archive/lacuna/internal/api"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -26,7 +27,7 @@ func TestACrowdOfProducersPushesOutNoAskersHandshake(t *testing.T) {
 		held := make(chan struct{})
 		defer close(held)
 		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { <-held; return nil, net.ErrClosed }}
-		l := listenTLS(all, config, 2, never, never, never, prometheus.NewRegistry())
+		l, _ := listenTLS(all, config, 2, never, never, api.NewExcess(2), prometheus.NewRegistry())
 		var ended [limit + 1]chan error
 		for i := range ended {
 			near, far := net.Pipe()

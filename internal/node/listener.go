@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/api"
 	"github.com/lacuna-archive/lacuna/internal/base/priority"
 	"github.com/lacuna-archive/lacuna/wire"
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,7 +29,7 @@ const (
 	maxReassurances = 7
 	// maxWaitingHandshakes bounds each queue, at about 20 KB and a descriptor for each.
 	maxWaitingHandshakes = 16384
-	// crowdedPause lengthens a turn while the node has live writes or questions enough from those that it let in.
+	// crowdedPause lengthens a turn while the node has live writes enough from those that it let in.
 	crowdedPause = 4 * time.Millisecond
 	// A producer that makes up to fewWrites a second is in no hurry.
 	fewWrites = 2
@@ -52,9 +53,9 @@ var errHandshakeShed = errors.New("too many TLS handshakes are waiting")
 //
 // The handshake is the cheapest place for a producer to wait, so they come in slowly while crowded is true,
 // and yield while starved is.
-// Askers come in slowly while full is true: their handshakes would take the cores from answers.
-func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved, full func() bool,
-	registerer prometheus.Registerer) net.Listener {
+// The result counts the askers that wait.
+func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved func() bool,
+	excess *api.Excess, registerer prometheus.Registerer) (_ net.Listener, arriving func() int) {
 	outcomes := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_tls_handshakes_total",
 		Help: "TLS handshakes of clients, by queue, and by whether they were served or shed for waiting too long.",
@@ -75,21 +76,23 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved, 
 			queue = producers
 		}
 		if !hello.Conn.(*queuedConn).awaitTurn(queue, patient) {
+			if queue == askers {
+				host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
+				excess.Note(host)
+			}
 			return nil, errHandshakeShed
 		}
 		if queue == producers {
 			if priority.Yield(hello.Context(), starved); crowded() {
 				time.Sleep(crowdedPause)
 			}
-		} else if full() {
-			time.Sleep(crowdedPause)
 		}
 		if config.GetConfigForClient == nil {
 			return nil, nil
 		}
 		return config.GetConfigForClient(hello)
 	}
-	return tls.NewListener(queuedListener{l}, queued)
+	return tls.NewListener(queuedListener{l}, queued), askers.len
 }
 
 type queuedListener struct{ net.Listener }
@@ -207,6 +210,12 @@ func (q *handshakeQueue) enter(waitOn func() bool, evicted <-chan struct{}) bool
 	}
 }
 
+func (q *handshakeQueue) len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.waiting.Len()
+}
+
 func (q *handshakeQueue) leave() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -236,6 +245,3 @@ func (n *Node) crowded() bool { return n.ingest.Crowded() }
 
 // starved reports whether the node's wide questions get less than their share of the cores.
 func (n *Node) starved() bool { return n.queries.Starved() }
-
-// hasQuestionsEnough reports whether the node has more questions than it can answer, small ones too.
-func (n *Node) hasQuestionsEnough() bool { return n.queries.Full() }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/api"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -40,10 +41,10 @@ func (p pipes) Accept() (net.Conn, error) {
 
 // slowListener has handshakes that take cost each, on two cores. It also returns a way to connect.
 func slowListener(t *testing.T, cost time.Duration) (_ net.Listener, dial func() net.Conn) {
-	return starvedListener(t, cost, func() bool { return false }, func() bool { return false })
+	return starvedListener(t, cost, func() bool { return false })
 }
 
-func starvedListener(t *testing.T, cost time.Duration, starved, full func() bool) (_ net.Listener, dial func() net.Conn) {
+func starvedListener(t *testing.T, cost time.Duration, starved func() bool) (_ net.Listener, dial func() net.Conn) {
 	dir := t.TempDir()
 	if _, err := auth.Init(dir, nil); err != nil {
 		t.Fatal(err)
@@ -58,7 +59,8 @@ func starvedListener(t *testing.T, cost time.Duration, starved, full func() bool
 	}}
 	raw := pipes{conns: make(chan net.Conn)}
 	t.Cleanup(func() { close(raw.conns) })
-	return listenTLS(raw, slow, 2, func() bool { return false }, starved, full, prometheus.NewRegistry()), func() net.Conn {
+	l, _ := listenTLS(raw, slow, 2, func() bool { return false }, starved, api.NewExcess(2), prometheus.NewRegistry())
+	return l, func() net.Conn {
 		near, far := net.Pipe()
 		raw.conns <- far
 		return near
@@ -132,7 +134,7 @@ func TestACrowdOfProducersIsServedOrShedAndHoldsUpNobody(t *testing.T) {
 func TestProducersHandshakesYieldToStarvedQuestions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost, producers = 10 * time.Millisecond, 40
-		dial, began := serveTLS(starvedListener(t, cost, func() bool { return true }, func() bool { return false })), time.Now()
+		dial, began := serveTLS(starvedListener(t, cost, func() bool { return true })), time.Now()
 		for range producers {
 			if _, err := handshake(dial(), wire.ProducerProtocol); err != nil {
 				t.Fatal(err)
@@ -144,17 +146,6 @@ func TestProducersHandshakesYieldToStarvedQuestions(t *testing.T) {
 		for range producers {
 			if took, err := handshake(dial(), "http/1.1"); err != nil || took != cost {
 				t.Fatalf("an asker waited %v: %v", took, err)
-			}
-		}
-	})
-}
-
-func TestAskersComeInSlowlyWhileTheNodeHasQuestionsEnough(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		dial := serveTLS(starvedListener(t, 0, func() bool { return false }, func() bool { return true }))
-		for protocol, want := range map[string]time.Duration{"http/1.1": crowdedPause, wire.ProducerProtocol: 0} {
-			if took, err := handshake(dial(), protocol); err != nil || took != want {
-				t.Errorf("%s waited %v: %v", protocol, took, err)
 			}
 		}
 	})

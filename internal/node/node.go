@@ -56,6 +56,9 @@ type Node struct {
 
 	account     *memory.Account
 	connections *connections
+	excess      *api.Excess
+	// handshaking counts the askers' TLS handshakes that wait.
+	handshaking func() int
 
 	transport *peer.Transport
 	keeper    *keeper.Keeper
@@ -98,17 +101,21 @@ func Start(cfg Config) (_ *Node, err error) {
 		return nil, errors.Join(err, n.lock.Unlock())
 	}
 	n.account = memory.NewAccount(cfg.requestMemory())
+	n.excess = api.NewExcess(cfg.Cores)
+	clients = newPorch(clients, n.excess, n.hasSpareQuestions, min(porchPlacesEachCore*cfg.Cores, cfg.maxConnections()/8), n.registry)
 	n.connections = limitConnections(clients, cfg.maxConnections(), n.account)
 	clients = n.connections
 	links := peer.Config{Name: cfg.Name, Listener: peers, Dial: cfg.Dial, Logger: n.log, AwaitScreen: true}
+	n.handshaking = func() int { return 0 }
 	if cfg.Credentials != nil {
 		links.TLS, links.Trust = cfg.Credentials.PeerTLS(), cfg.Credentials
-		clients = listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.starved, n.hasQuestionsEnough, n.registry)
+		clients, n.handshaking = listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.starved, n.excess, n.registry)
 	}
 	n.transport = peer.New(links)
 	if err := n.assemble(); err != nil {
 		return nil, errors.Join(err, clients.Close(), n.transport.Close(), n.lock.Unlock())
 	}
+	n.queries.CountArriving(n.waitingOutside)
 	n.log.Info("listening", "clients", clients.Addr(), "peers", peers.Addr(), "tls", cfg.Credentials != nil, "data", cfg.Dir)
 
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
@@ -210,7 +217,7 @@ func (n *Node) assemble() (err error) {
 	kept.Always = cfg.AlwaysKeepSteps
 	n.http = &http.Server{
 		Handler: api.New(api.Config{
-			Node: n, Keeper: n.keeper, Ingest: n.ingest, Queries: n.queries, Kept: kept, Account: n.account, Ledger: n.ledger,
+			Node: n, Keeper: n.keeper, Ingest: n.ingest, Queries: n.queries, Kept: kept, Account: n.account, Ledger: n.ledger, Excess: n.excess,
 			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil, Guests: cfg.Guests,
 		}),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {

@@ -9,6 +9,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // fewMachines is the most that a question about several sites and one day selects before it has a wide slot. Over more
@@ -19,15 +20,27 @@ const fewMachines, fewestMachines = 1024, 64
 const briefRange = 8 * model.Day
 
 // accountEachWaiting keeps waiting requests, of 32 KiB each, from holding the memory that those with a slot need.
-const accountEachWaiting = 256 << 10
+const accountEachWaiting = 160 << 10
 
 // Begin returns the context for a request that must have a slot before it works; see [sched.Admit].
-func (e *Service) Begin(ctx context.Context, user string) (context.Context, *sched.Ticket) {
-	return e.scheduler.Begin(ctx, user)
+func (e *Service) Begin(ctx context.Context, r sched.Request) (context.Context, *sched.Ticket) {
+	return e.scheduler.Begin(ctx, r)
 }
 
-// Full tells whether more small questions are here than the node can answer.
-func (e *Service) Full() bool { return e.scheduler.Full() }
+// Crowded tells whether questions are waiting for slots, or have lately been refused.
+func (e *Service) Crowded() bool { return e.scheduler.Crowded() }
+
+// Screen is that of [sched.Scheduler].
+func (e *Service) Screen(ctx context.Context, r sched.Request) error { return e.scheduler.Screen(ctx, r) }
+
+// Overloaded returns the refusal of a question for want of a slot.
+func Overloaded() *wire.Error { return overloaded() }
+
+// CountArriving is that of [sched.Scheduler].
+func (e *Service) CountArriving(count func() int) { e.scheduler.CountArriving(count) }
+
+// Waiting returns how many questions wait for a small slot.
+func (e *Service) Waiting() int { return e.scheduler.Waiting() }
 
 // Starved tells whether wide questions are waiting for this node's cores.
 func (e *Service) Starved() bool { return e.scheduler.Starved() }

@@ -59,7 +59,7 @@ func TestOnlyWideQuestionsWaitForWideSlots(t *testing.T) {
 	n := c.nodes[0]
 	go occupy(t, n.Service) //nolint:errcheck // it is cancelled
 	within := func(limit time.Duration) context.Context {
-		ctx, ticket := n.Begin(t.Context(), "")
+		ctx, ticket := n.Begin(t.Context(), sched.Request{})
 		sched.SetBrief(ctx, true) // so that the slots kept for those are taken too
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		t.Cleanup(func() { cancel(); ticket.Done() })

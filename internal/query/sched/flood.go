@@ -2,90 +2,120 @@ package sched
 
 import (
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/lacuna-archive/lacuna/internal/base/asker"
 )
 
-// So many requests may come together, as a dashboard's do, and then wait for as long as it takes: a burst within
-// [lately], or a volley within a [moment].
-const burst, volley = 64, 256
+const (
+	// So many requests may come together, as a dashboard's do, and then wait for as long as it takes.
+	burst = 64
+	// A flood begins after so many reviews in a row have found a lane's queue growing, and ends after as many calm ones.
+	reviewsInARow = 4
+	// A review is calm if a flood has had calmRatio times as many requests let in as refused.
+	calmRatio = 10
+)
 
-// flooder returns the party whose flood a request is part of, or nil.
-func (c *claim) flooder() *party {
-	for _, p := range [...]*party{c.user, c.asker, &c.gate.all} {
-		if p.floodingAt == c.gate.reviews || c.again && p.retryingAt == c.gate.reviews {
-			return p
-		}
-	}
-	return nil
+// demand is how a lane keeps up with its requests.
+type demand struct {
+	letIn fading
+	// surplus is how many more have come than were let in, since the last review.
+	surplus int
+	// growing counts the reviews in a row that have found a surplus.
+	growing int
 }
 
-// findFloods begins a review. A flood begins once more requests wait, beside one burst, than the gate has let in lately.
-// That needs no estimate of what a request costs. It lasts until none of its requests waits, but for new tries. Those are
-// then a flood of their own, beside which first tries wait their turn.
-func (g *gate) findFloods(now time.Time) {
-	flooders := map[*party]bool{} // true if by first tries
-	var others []*claim
-	for _, c := range g.waiting {
-		if p := c.flooder(); p != nil {
-			flooders[p] = flooders[p] || !c.again
-		} else {
-			others = append(others, c)
+// flood is the state of a party that asks for more than it can get. Its queue is short, and its excess is refused at once.
+type flood struct {
+	letIn, refused int // since the last review
+	calm           int // reviews in a row
+}
+
+// hasPlace tells whether a user's request may wait. A flood has places in proportion to its slots, so its waits are
+// in proportion to the time that an answer takes, whatever that is.
+func (g *gate) hasPlace(user *party) bool {
+	free := g.places - g.waiting()
+	for p := user; p != nil; p = p.parent {
+		if p.flood != nil {
+			free = min(free, 2*(p.working+1)-p.waiting)
 		}
 	}
-	if len(others) > 0 && now.Sub(others[0].since) >= patience && float64(beyondBurst(others)) > g.admitted.at(now) {
-		flooders[g.blame(others)] = true
-	}
-	g.reviews++
-	for p, byFirstTries := range flooders {
-		p.retryingAt = g.reviews
-		if byFirstTries {
-			p.floodingAt = g.reviews
+	for p := user; p != nil; p = p.parent {
+		if !p.holdsLess(p.waiting, 1, free) {
+			return false
+		}
+		if p.flood != nil { // the others in its lane have their usual places
+			return true
 		}
 	}
-	if len(g.waiting) > 0 {
-		p := g.blame(g.waiting)
-		g.crowder.Store(&crowder{p.name, p == &g.all, now.Add(moment)})
+	return true
+}
+
+func (g *gate) noteRefusal(user *party) {
+	g.refused++
+	for p := user; p != nil; p = p.parent {
+		if p.flood != nil {
+			p.flood.refused++
+		}
 	}
 }
 
-// crowder is the party that has made most of a gate's queue.
-type crowder struct {
-	name      string
-	everybody bool
-	until     time.Time
+// isCrowded tells whether dashboards have a flood that is not one user's.
+func (g *gate) isCrowded() bool {
+	dashboards := &g.lanes[briefLane].party
+	return slices.ContainsFunc(g.floods, func(p *party) bool { return p == dashboards || p.parent == dashboards })
 }
 
-// holdsBack tells whether a wide request gives way to the small ones of this party, which may be nil. In a flood, most are
-// refused anyway, and each that is let in costs dozens of small answers, which are then asked again long after the load has fallen.
-func (cr *crowder) holdsBack(c *claim) bool {
-	return cr != nil && (cr.everybody || cr.name == c.user.name || cr.name == c.asker.name) &&
-		c.flooder() != nil && !strings.HasSuffix(c.user.name, asker.Copying)
-}
-
-func beyondBurst(waiting []*claim) int {
-	within := func(d time.Duration) int {
-		n, _ := slices.BinarySearchFunc(waiting, waiting[0].since.Add(d), func(c *claim, t time.Time) int { return c.since.Compare(t) })
-		return n
+// findFloods looks for a lane whose queue keeps growing, and holds more, beside one burst, than the lane has let in lately.
+// That needs no estimate of what a request costs, and neither a burst of any size nor a short stall meets it.
+func (g *gate) findFloods(now time.Time, arriving int) {
+	if len(g.floods) > 0 { // which explain those
+		arriving = 0
 	}
-	return len(waiting) - max(min(within(lately), burst), min(within(moment), volley))
-}
-
-// blame returns the user who has made most of some requests, else such an asker, else everybody. One's flood is no reason
-// to refuse another.
-func (g *gate) blame(waiting []*claim) *party {
-	blamed, made, most := &g.all, map[*party]int{}, max(len(waiting)/2, min(burst, len(waiting)-1))
-	for _, c := range waiting {
-		made[c.user]++
-		made[c.asker]++
-		if made[c.user] > most {
-			return c.user
+	for i := range g.lanes {
+		l, d := &g.lanes[i], &g.lanes[i].demand
+		d.growing++
+		if d.surplus+arriving <= 0 || l.waiting == 0 {
+			d.growing = 0
 		}
-		if made[c.asker] > most {
-			blamed = c.asker
+		d.surplus = 0
+		full := l.waiting >= g.places-g.waiting()
+		if d.growing >= reviewsInARow && (full || float64(l.waiting+arriving-burst) > d.letIn.at(now)) {
+			g.beginFlood(l.blame())
 		}
 	}
-	return blamed
+}
+
+// beginFlood refuses all that the party has waiting, which would otherwise keep its later requests late for ever.
+// The other lanes are judged anew, since this flood may be why they have fallen behind.
+func (g *gate) beginFlood(p *party) {
+	if p.flood != nil {
+		return
+	}
+	p.flood, g.floods = &flood{}, append(g.floods, p)
+	for i := range g.lanes {
+		g.lanes[i].demand.growing = 0
+	}
+	p.join()
+	for p.waiting > 0 {
+		c := p.next(func(*party) bool { return true })
+		g.vacate(c)
+		g.noteRefusal(c.user)
+		c.verdict <- ErrBusy
+	}
+}
+
+func (g *gate) endFloods() {
+	g.floods = slices.DeleteFunc(g.floods, func(p *party) bool {
+		f := p.flood
+		f.calm++
+		if calmRatio*f.refused > f.letIn {
+			f.calm = 0
+		}
+		f.letIn, f.refused = 0, 0
+		if f.calm < reviewsInARow {
+			return false
+		}
+		p.flood = nil
+		p.leave()
+		return true
+	})
 }

@@ -3,6 +3,7 @@ package sched
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"slices"
 	"strconv"
 	"sync"
@@ -18,8 +19,7 @@ type load struct {
 	user              func(i int) string
 	from, every, cost time.Duration
 	count, retries    int
-	brief             bool
-	firstRank         time.Duration
+	long, rule        bool
 	// Each new try waits so much longer than the last. Otherwise it keeps step with the node on this exact clock.
 	backoff time.Duration
 
@@ -32,17 +32,10 @@ func by(user string) func(int) string { return func(int) string { return user } 
 func manyUsers(i int) string { return asker.For("grafana", strconv.Itoa(i)) }
 
 // offer puts loads to a node of one core, and checks that they leave nothing behind.
-func offer(t *testing.T, loads ...*load) { offerBeside(t, nil, loads...) }
-
-// offerBeside is offer while small questions of some users queue, unless small is nil.
-func offerBeside(t *testing.T, small func(int) string, loads ...*load) {
+func offer(t *testing.T, loads ...*load) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(1)
 		defer s.Close()
-		end := func() {}
-		if small != nil {
-			end = crowdSmall(t, s, small)
-		}
 		var asking sync.WaitGroup
 		for _, l := range loads {
 			for i := range l.count {
@@ -56,14 +49,20 @@ func offerBeside(t *testing.T, small func(int) string, loads ...*load) {
 			}
 		}
 		asking.Wait()
-		end()
 		expectEmpty(t, s)
 	})
 }
 
 func expectEmpty(t *testing.T, s *Scheduler) {
+	time.Sleep(2 * reviewsInARow * reviewEvery)
 	for _, g := range []*gate{s.small, s.wide} {
-		if left := len(g.waiting) + len(g.working) + g.lapsed + len(g.askers) + len(g.users); left != 0 {
+		g.mu.Lock()
+		left := g.waiting() + g.working.Len() + g.lapsed + len(g.floods)
+		for i := range g.lanes {
+			left += len(g.lanes[i].members) + g.lanes[i].working
+		}
+		g.mu.Unlock()
+		if left != 0 || g.reviewing.Load() {
 			t.Errorf("a gate is left with %+v", g)
 		}
 	}
@@ -72,12 +71,11 @@ func expectEmpty(t *testing.T, s *Scheduler) {
 func (l *load) ask(t *testing.T, s *Scheduler, i int) (answered bool) {
 	const task = 10 * time.Millisecond
 	user := l.user(i)
-	ctx, ticket := s.Begin(t.Context(), user)
+	ctx, ticket := s.Begin(t.Context(), Request{User: user, Rule: l.rule, Question: maphash.Comparable(seed, [2]any{l, i})})
 	defer ticket.Done()
-	ticket.Question = uint64(l.from) + uint64(i) + 1
-	SetBrief(ctx, l.brief)
+	SetBrief(ctx, !l.long)
 	began, waits := time.Now(), &l.answered
-	err := errors.Join(Admit(ctx, l.firstRank), Admit(ctx, l.cost))
+	err := errors.Join(Admit(ctx, 0), Admit(ctx, l.cost))
 	if errors.Is(err, ErrBusy) {
 		waits = &l.refused
 	} else if err := s.Run(ctx, Job{Client: user, Cost: l.cost, Tasks: int(l.cost / task), Run: func(int) error { time.Sleep(task); return nil }}); err != nil {
@@ -89,17 +87,23 @@ func (l *load) ask(t *testing.T, s *Scheduler, i int) (answered bool) {
 	return err == nil
 }
 
+var seed = maphash.MakeSeed()
+
 const usual = 20 * time.Millisecond
 
 func TestAnOverloadKeepsTheCoreBusyAndNobodyWaitingLong(t *testing.T) {
 	for name, user := range map[string]func(int) string{"one user": by("a"), "many users": manyUsers, "many askers": strconv.Itoa} {
 		for _, times := range []int{5, 10} {
 			flood := &load{user: user, cost: usual, every: usual / time.Duration(times), count: 500 * times}
-			after := &load{user: user, cost: usual, from: 10 * time.Second, every: 2 * usual, count: 100}
+			after := &load{user: user, cost: usual, from: 10*time.Second + moment, every: 2 * usual, count: 100}
 			offer(t, flood, after)
 			longest := slices.Max(slices.Concat(flood.answered, flood.refused))
-			if len(flood.answered) < 500 || longest > 2*time.Second || slices.Min(flood.refused) < patience || len(after.refused) > 0 {
+			if len(flood.answered) < 500 || longest > 2*time.Second || len(after.refused) > 0 {
 				t.Errorf("%s at %d times: %d answers, a wait of %v, and %d refusals afterwards", name, times, len(flood.answered), longest, len(after.refused))
+			}
+			// No queue stands, and no refusal waits.
+			if answer, refusal := slices.Max(flood.answered[250:]), slices.Max(flood.refused[len(flood.refused)/2:]); answer > 20*usual || refusal > 0 {
+				t.Errorf("%s at %d times: late in the flood an answer took %v, and a refusal %v", name, times, answer, refusal)
 			}
 		}
 	}
@@ -123,7 +127,7 @@ func TestACostlyQuestionThatIsLetInDuringAnOverloadHasHalfTheCore(t *testing.T) 
 }
 
 func TestNewTriesOfAPastOverloadKeepNoNewQuestionOut(t *testing.T) {
-	after := &load{user: by("a"), cost: usual, from: 4 * time.Second, every: 2 * usual, count: 100}
+	after := &load{user: by("a"), cost: usual, from: 4*time.Second + moment, every: 2 * usual, count: 100}
 	offer(t, after, &load{user: by("a"), cost: usual, every: usual / 5, count: 1000, retries: 10})
 	if len(after.refused) > 0 {
 		t.Errorf("%d were refused", len(after.refused))
@@ -183,8 +187,8 @@ func TestSlotsThatWaitForNoCoreGoToOthers(t *testing.T) {
 		defer s.Close()
 		began := time.Now()
 		var hanging []*Ticket
-		for range 2 * s.wide.slots {
-			ctx, ticket := s.Begin(t.Context(), "a")
+		for range s.wide.slots {
+			ctx, ticket := s.Begin(t.Context(), Request{User: "a"})
 			if hanging = append(hanging, ticket); Admit(ctx, time.Second) != nil {
 				t.Error("one was refused")
 			}
@@ -201,17 +205,17 @@ func TestSlotsThatWaitForNoCoreGoToOthers(t *testing.T) {
 
 func TestAWaitEndsWithItsRequestAndAFullQueueRefusesTheGreediest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGate(0, 3, func() bool { return true })
-		ctx, cancel := context.WithTimeout(t.Context(), patience/2)
+		g := newGate(0, 4, func() bool { return true })
+		ctx, cancel := context.WithTimeout(t.Context(), reviewEvery)
 		defer cancel()
 		var asking sync.WaitGroup
-		for i, user := range []string{"modest", "greedy", "greedy", "late"} {
+		for i, user := range []string{"greedy", "greedy", "greedy", "late"} {
 			want := context.DeadlineExceeded
-			if i == 1 {
+			if i == 2 {
 				want = ErrBusy
 			}
 			asking.Go(func() {
-				if _, err := g.enter(ctx, user, 0, false); !errors.Is(err, want) {
+				if _, err := g.enter(ctx, briefLane, user); !errors.Is(err, want) {
 					t.Errorf("%s got %v", user, err)
 				}
 			})
@@ -226,7 +230,7 @@ func TestAllWorkOfAWideRequestIsHeavy(t *testing.T) {
 	s := New(1)
 	defer s.Close()
 	for rank, want := range map[time.Duration]*pool{LightCost: s.light, LightCost + 1: s.heavy} {
-		ctx, ticket := s.Begin(t.Context(), "a")
+		ctx, ticket := s.Begin(t.Context(), Request{User: "a"})
 		err := Admit(ctx, rank)
 		ticket.Done()
 		if err != nil || s.classify(&Job{Rank: Ranked(ctx, 0)}) != want {
@@ -236,61 +240,127 @@ func TestAllWorkOfAWideRequestIsHeavy(t *testing.T) {
 }
 
 func TestBriefQuestionsPassLongOnesAndStarveNone(t *testing.T) {
-	brief := &load{user: by("a"), brief: true, cost: usual, from: time.Millisecond, every: 5 * usual, count: 40}
-	offer(t, brief, &load{user: by("a"), cost: 10 * usual, count: 20})
+	brief := &load{user: by("a"), cost: usual, from: time.Millisecond, every: 5 * usual, count: 40}
+	offer(t, brief, &load{user: by("a"), long: true, cost: 10 * usual, count: 20})
 	if longest := slices.Max(brief.answered); longest > time.Second {
 		t.Errorf("behind four seconds of long questions, a brief one took %v", longest)
 	}
-	long := &load{user: by("a"), cost: 5 * usual, from: time.Millisecond, every: time.Second, count: 10}
-	offer(t, long, &load{user: by("a"), brief: true, cost: usual, every: usual * 10 / 9, count: 500})
+	long := &load{user: by("a"), long: true, cost: 5 * usual, from: time.Millisecond, every: time.Second, count: 10}
+	offer(t, long, &load{user: by("a"), cost: usual, every: usual * 10 / 9, count: 500})
 	if longest := slices.Max(long.answered); longest > time.Second || len(long.refused) > 0 {
 		t.Errorf("among brief questions, a long one took %v, and %d were refused", longest, len(long.refused))
 	}
 }
 
-// crowdSmall keeps a queue at the small gate, by some users, until the function that it returns is called.
-func crowdSmall(t *testing.T, s *Scheduler, user func(int) string) (end func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var asking sync.WaitGroup
-	for i := range (1+mostLapsed)*s.small.slots + burst {
-		asking.Go(func() {
-			for ctx.Err() == nil {
-				ctx, ticket := s.Begin(ctx, user(i))
-				if Admit(ctx, 0) == nil {
-					<-ctx.Done()
-				}
-				ticket.Done()
-			}
-		})
+func TestFirstTriesWaitTheirTurnBesideAFloodOfNewTries(t *testing.T) {
+	dashboard := &load{user: by("a"), cost: 5 * usual, from: 6 * time.Second, count: 30}
+	offer(t, dashboard, &load{user: by("a"), cost: usual, every: usual / 5, count: 1000, retries: 10})
+	if len(dashboard.refused) > 0 || slices.Max(dashboard.answered) > 4*time.Second {
+		t.Errorf("%d were refused, and the others took %v", len(dashboard.refused), dashboard.answered)
 	}
-	return func() { cancel(); asking.Wait() }
 }
 
-func TestAWideFloodGivesWayToItsOwnSmallQuestionsAlone(t *testing.T) {
-	for name, c := range map[string]struct {
-		small, wide func(int) string
-		every       time.Duration
-		givesWay    bool
-	}{
-		"its asker's":     {manyUsers, manyUsers, usual / 5, true},
-		"another asker's": {by("b"), manyUsers, usual / 5, false},
-		"another user's":  {by(manyUsers(-1)), manyUsers, usual / 5, false},
-		"no flood":        {manyUsers, manyUsers, 2 * usual, false},
-		"a backup":        {manyUsers, by(asker.For("grafana", asker.Copying)), usual / 5, false},
-	} {
-		const length = 6 * time.Second
-		wide := &load{user: c.wide, cost: usual, firstRank: usual, every: c.every, count: int(length / c.every)}
-		offerBeside(t, c.small, wide)
-		if gaveWay := len(wide.answered) < int(length/usual/3); gaveWay != c.givesWay {
-			t.Errorf("%s: %d wide questions were answered", name, len(wide.answered))
+func TestOnlyTheFirstRefusalOfAQuestionComesAtOnce(t *testing.T) {
+	flood := &load{user: by("a"), cost: usual, every: usual / 5, count: 1000, retries: 5}
+	offer(t, flood)
+	held := len(slices.DeleteFunc(slices.Clone(flood.refused), func(wait time.Duration) bool { return wait < repeatPause }))
+	if atOnce := len(flood.refused) - held; atOnce > 2*flood.count || held < flood.count {
+		t.Errorf("%d refusals came at once, and %d were held back", atOnce, held)
+	}
+}
+
+// smallLoad is questions that each take a core for smallCost, at a multiple of what one core can answer.
+type smallLoad struct {
+	user    func(int) string
+	rule    bool
+	times   float64
+	stalled bool // they take ten times as long in the third second
+
+	answered, refused int
+	slowest           time.Duration // of the answers in the second half
+}
+
+const smallCost, smallLength = 2 * time.Millisecond, 8 * time.Second
+
+func offerSmall(t *testing.T, loads ...*smallLoad) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := New(1), time.Now()
+		defer s.Close()
+		var asking sync.WaitGroup
+		var mu sync.Mutex
+		ask := func(l *smallLoad, r Request) {
+			asked := time.Now()
+			ctx, ticket := s.Begin(t.Context(), r)
+			defer ticket.Done()
+			err := s.Screen(ctx, r)
+			if err == nil {
+				err = Admit(ctx, 0)
+			}
+			if err == nil {
+				err = s.Run(ctx, Single(r.User, smallCost, func() error {
+					if l.stalled && time.Since(began)/time.Second == 2 {
+						time.Sleep(9 * smallCost)
+					}
+					time.Sleep(smallCost)
+					return nil
+				}))
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				l.refused++
+				return
+			}
+			l.answered++
+			if asked.Sub(began) > smallLength/2 {
+				l.slowest = max(l.slowest, time.Since(asked))
+			}
+		}
+		for _, l := range loads {
+			asking.Go(func() {
+				for i := 0; time.Since(began) < smallLength; i++ {
+					asking.Go(func() { ask(l, Request{User: l.user(i), Rule: l.rule}) })
+					time.Sleep(time.Duration(float64(smallCost) / l.times))
+				}
+			})
+		}
+		asking.Wait()
+		expectEmpty(t, s)
+	})
+}
+
+func TestRulesGetThroughAFloodOfDashboardsOfTheirToken(t *testing.T) {
+	for name, user := range map[string]func(int) string{"with users": manyUsers, "without": by("grafana")} {
+		rules, dashboards := &smallLoad{user: by("grafana"), rule: true, times: 0.85}, &smallLoad{user: user, times: 5}
+		offerSmall(t, rules, dashboards)
+		if rules.refused > 0 || rules.slowest > moment || dashboards.answered < rules.answered/10 {
+			t.Errorf("%s: rules %+v, dashboards %+v", name, *rules, *dashboards)
 		}
 	}
 }
 
-func TestFirstTriesWaitTheirTurnBesideAFloodOfNewTries(t *testing.T) {
-	dashboard := &load{user: by("a"), cost: 5 * usual, from: 6 * time.Second, count: 30}
-	offer(t, dashboard, &load{user: by("a"), brief: true, cost: usual, every: usual / 5, count: 1000, retries: 10})
-	if len(dashboard.refused) > 0 || slices.Max(dashboard.answered) > 4*time.Second {
-		t.Errorf("%d were refused, and the others took %v", len(dashboard.refused), dashboard.answered)
+func TestInAFloodOfBothRulesGoFirstAndDashboardsGoOn(t *testing.T) {
+	rules, dashboards := &smallLoad{user: by("grafana"), rule: true, times: 3}, &smallLoad{user: manyUsers, times: 3}
+	offerSmall(t, rules, dashboards)
+	if rules.answered < 4*dashboards.answered || rules.answered > 20*dashboards.answered {
+		t.Errorf("rules %+v, dashboards %+v", *rules, *dashboards)
+	}
+}
+
+func TestAGreedyUserHurtsOnlyItselfWhateverItAsks(t *testing.T) {
+	for _, rule := range []bool{false, true} {
+		greedy, others := &smallLoad{user: by(manyUsers(-1)), rule: rule, times: 5}, &smallLoad{user: manyUsers, times: 0.5}
+		offerSmall(t, greedy, others)
+		if others.refused > 0 || others.slowest > moment || greedy.answered < others.answered*9/10 {
+			t.Errorf("greedy %+v, others %+v", *greedy, *others)
+		}
+	}
+}
+
+func TestAStallBelowTheCapacityRefusesNothing(t *testing.T) {
+	busy := &smallLoad{user: by("a"), times: 0.85, stalled: true}
+	offerSmall(t, busy)
+	if busy.refused > 0 {
+		t.Errorf("%+v", *busy)
 	}
 }

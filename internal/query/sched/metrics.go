@@ -13,7 +13,7 @@ var (
 func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
 	for class, g := range map[string]*gate{"small": s.small, "wide": s.wide} {
 		g.mu.Lock()
-		working, waiting, letIn, refused := len(g.working)+g.lapsed, len(g.waiting), g.letIn, g.refused
+		working, waiting, letIn, refused := g.working.Len()+g.lapsed, g.waiting(), g.letIn, g.refused
 		g.mu.Unlock()
 		out <- prometheus.MustNewConstMetric(workingDesc, prometheus.GaugeValue, float64(working), class)
 		out <- prometheus.MustNewConstMetric(waitingDesc, prometheus.GaugeValue, float64(waiting), class)

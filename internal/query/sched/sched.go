@@ -26,11 +26,12 @@ const LightCost = 15 * time.Millisecond
 // cheaper is done at once. It would also have to wait out the whole queue again.
 const handOverCost = 200 * time.Microsecond
 
-// Slots for each core. A small request spends most of its time on messages, while two wide ones keep a core busy.
-const smallSlots, wideSlots = 24, 2
+// Slots for each core, of which one user gets half. A small request spends most of its time on messages, while two wide
+// ones keep a core busy.
+const smallSlots, wideSlots = 48, 4
 
-// waitingEachCore bounds the requests that wait for either kind of slot. Each holds about 100 KB with its connection.
-const waitingEachCore = 2048
+// placesEachCore bounds the requests that wait for either kind of slot. Each holds about 100 KB with its connection.
+const placesEachCore = 2048
 
 var (
 	// ErrBusy refuses a request or a job in an overload.
@@ -79,6 +80,7 @@ type Scheduler struct {
 	cores        int
 	light, heavy *pool
 	small, wide  *gate
+	refusals     refusals
 	watch        watch
 	// reading counts the reads that wait for the disk.
 	reading atomic.Int32
@@ -89,22 +91,30 @@ func New(cores int) *Scheduler {
 	s := &Scheduler{Logger: slog.Default(), Worked: func(string, time.Duration) {}, cores: cores}
 	s.watch.processClock, s.watch.tell = priority.ProcessClock, func() {}
 	s.light, s.heavy = newPool(s, func() {}), newPool(s, priority.Lower)
-	s.small = newGate(smallSlots*cores, waitingEachCore*cores, s.light.idle)
-	s.wide = newGate(wideSlots*max(cores, 2), waitingEachCore*cores, s.heavy.idle)
-	s.wide.ahead = s.small
+	s.small = newGate(smallSlots*cores, placesEachCore*cores, s.light.idle)
+	s.wide = newGate(wideSlots*max(cores, 2), placesEachCore*cores, s.heavy.idle)
 	return s
 }
 
 // LimitWaiting lets at most so many requests wait for either kind of slot. It must be called before the first.
 func (s *Scheduler) LimitWaiting(requests int) {
-	s.small.mostWaiting, s.wide.mostWaiting = min(s.small.mostWaiting, requests), min(s.wide.mostWaiting, requests)
+	s.small.places, s.wide.places = min(s.small.places, requests), min(s.wide.places, requests)
 }
 
-// Full tells whether even small requests are waiting for slots.
-func (s *Scheduler) Full() bool {
+// CountArriving has the requests that wait for a connection count as waiting for a small slot. It must be called before the first.
+func (s *Scheduler) CountArriving(count func() int) { s.small.arriving = count }
+
+// Crowded tells whether requests are waiting for slots, or have lately been refused. Only then does their [Request] matter,
+// beyond the user.
+func (s *Scheduler) Crowded() bool {
+	return s.small.reviewing.Load() || s.wide.reviewing.Load() || s.refusals.any()
+}
+
+// Waiting returns how many requests wait for a small slot.
+func (s *Scheduler) Waiting() int {
 	s.small.mu.Lock()
 	defer s.small.mu.Unlock()
-	return len(s.small.waiting) > 0
+	return s.small.waiting()
 }
 
 // DiskWait says that a read begins to wait for the disk, or with -1 that it has ended. One more task may run meanwhile.

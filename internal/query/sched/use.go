@@ -58,8 +58,12 @@ func (p *pool) charge(j *Job, took time.Duration) {
 }
 
 // modestFirst returns the job whose turn it is, unless a user of the same asker has far fewer jobs waiting, and has lately had less.
+// That spares modest users the wait for another's wide questions. No job is passed for long, since slots decide who gets how much.
 func (p *pool) modestFirst(next *job) *job {
 	q, now := next.queue, time.Now()
+	if p == p.owner.light || now.Sub(next.came) > 2*moment {
+		return next
+	}
 	for _, j := range q.jobs {
 		if j.Client != next.Client && q.fresh[next.Client] > 2*q.fresh[j.Client]+1 && p.users[j.Client].at(now) < p.users[next.Client].at(now) {
 			next = j

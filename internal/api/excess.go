@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+)
+
+// affordedEachCore is how many refusals a second take a sixth to a third of a core.
+const affordedEachCore = 4000
+
+// keptEachCore connections are enough to bring a swamped node its questions. Each further one would bring a refusal a second.
+const keptEachCore = 256
+
+// swampedPause holds back each refusal of a node that is swamped, so that the connection brings no more questions meanwhile.
+const swampedPause = time.Second
+
+// Excess tells when refusals alone would crowd out answers and writes. It is safe for concurrent use.
+type Excess struct {
+	price time.Duration // of a refusal, where a second has one second to spend
+	// kept has a place for each connection that outlasts a refusal which is held back.
+	kept chan struct{}
+
+	mu sync.Mutex
+	// paidUntil is when the refusals so far are paid for.
+	paidUntil time.Time
+	// refusedAt has when each host was last refused. If two hosts share a place, one's flood costs the other new connections too.
+	refusedAt [1024]time.Time
+}
+
+// The node is swamped while it is in debt by over mostCredit. It owes at most mostDebt.
+const mostCredit, mostDebt = 200 * time.Millisecond, 700 * time.Millisecond
+
+// NewExcess returns that of a node.
+func NewExcess(cores int) *Excess {
+	return &Excess{price: time.Second / time.Duration(affordedEachCore*cores), kept: make(chan struct{}, keptEachCore*cores)}
+}
+
+func (e *Excess) place(host string) *time.Time {
+	return &e.refusedAt[maphash.String(hostSeed, host)%uint64(len(e.refusedAt))]
+}
+
+// Note counts a refusal of a host, and tells whether the node is swamped.
+func (e *Excess) Note(host string) (swamped bool) {
+	now := time.Now()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	debt := min(max(e.paidUntil.Sub(now), 0)+e.price, mostDebt)
+	e.paidUntil, *e.place(host) = now.Add(debt), now
+	return debt > mostCredit
+}
+
+// HasRefused tells whether the node has refused a host within the last second.
+func (e *Excess) HasRefused(host string) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return time.Since(*e.place(host)) < time.Second
+}
+
+// Swamped tells whether the node is.
+func (e *Excess) Swamped() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return time.Until(e.paidUntil) > mostCredit
+}
+
+// holdBack delays the refusal of a question that came at some time, and tells whether its connection may stay open.
+func (e *Excess) holdBack(ctx context.Context, came time.Time) (keep bool) {
+	select {
+	case e.kept <- struct{}{}:
+		defer func() { <-e.kept }()
+		_ = sleep.Until(ctx, came.Add(swampedPause)) // it is refused either way
+		return true
+	default:
+		return false
+	}
+}
