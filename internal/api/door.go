@@ -46,7 +46,7 @@ func (s *server) turnAway(w *responseWriter, r *http.Request) (refused bool) {
 		return false
 	}
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	if s.Excess.Note(host) && !s.Excess.holdBack(r.Context(), began) {
+	if s.Excess.Note(host, 1) && !s.Excess.holdBack(r.Context(), began) {
 		w.Header().Set("Connection", "close")
 	}
 	if !peeked { // the client may still be sending

@@ -43,12 +43,12 @@ func (e *Excess) place(host string) *time.Time {
 	return &e.refusedAt[maphash.String(hostSeed, host)%uint64(len(e.refusedAt))]
 }
 
-// Note counts a refusal of a host, and tells whether the node is swamped.
-func (e *Excess) Note(host string) (swamped bool) {
+// Note counts some refusals of a host, and tells whether the node is swamped.
+func (e *Excess) Note(host string, refusals int) (swamped bool) {
 	now := time.Now()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	debt := min(max(e.paidUntil.Sub(now), 0)+e.price, mostDebt)
+	debt := min(max(e.paidUntil.Sub(now), 0)+time.Duration(refusals)*e.price, mostDebt)
 	e.paidUntil, *e.place(host) = now.Add(debt), now
 	return debt > mostCredit
 }

@@ -78,7 +78,7 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved f
 		if !hello.Conn.(*queuedConn).awaitTurn(queue, patient) {
 			if queue == askers {
 				host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
-				excess.Note(host)
+				excess.Note(host, 1)
 			}
 			return nil, errHandshakeShed
 		}

@@ -53,7 +53,7 @@ type porch struct {
 // refusals is what the porch needs of an [api.Excess].
 type refusals interface {
 	HasRefused(host string) bool
-	Note(host string) (swamped bool)
+	Note(host string, refusals int) (swamped bool)
 }
 
 type arrival struct {
@@ -139,12 +139,12 @@ func (p *porch) vet(conn net.Conn, host string) {
 		p.pass(arrival{conn: conn})
 		return
 	}
-	p.excess.Note(host)
 	p.refused.Inc()
 	pause := briefPause
 	if time.Since(time.Unix(0, p.jammed.Load())) < jammedPause {
 		pause = jammedPause
 	}
+	p.excess.Note(host, int(pause/briefPause)) // a long pause leaves as many more with the kernel
 	time.Sleep(pause)
 	socket.Dismiss(conn, first, refusal)
 }
