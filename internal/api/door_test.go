@@ -58,7 +58,7 @@ func TestAPeekedFormReadsAsItWouldHave(t *testing.T) {
 }
 
 func TestOnlyRefusalsBeyondTheAffordedRateSwampANode(t *testing.T) {
-	for perSecond, want := range map[time.Duration]bool{affordedEachCore: false, 3 * affordedEachCore: true} {
+	for perSecond, want := range map[time.Duration]bool{affordedEachCore: false, 4 * affordedEachCore: true} {
 		synctest.Test(t, func(t *testing.T) {
 			e := NewExcess(2)
 			for range perSecond {

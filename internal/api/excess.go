@@ -9,8 +9,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
-// affordedEachCore is how many refusals a second take a sixth to a third of a core.
-const affordedEachCore = 4000
+// affordedEachCore is how many refusals a second take a quarter to a half of a core.
+const affordedEachCore = 6000
 
 // keptEachCore connections are enough to bring a swamped node its questions. Each further one would bring a refusal a second.
 const keptEachCore = 256
@@ -32,7 +32,7 @@ type Excess struct {
 }
 
 // The node is swamped while it is in debt by over mostCredit. It owes at most mostDebt.
-const mostCredit, mostDebt = 200 * time.Millisecond, 700 * time.Millisecond
+const mostCredit, mostDebt = 500 * time.Millisecond, 900 * time.Millisecond
 
 // NewExcess returns that of a node.
 func NewExcess(cores int) *Excess {
