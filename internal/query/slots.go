@@ -31,7 +31,9 @@ func (e *Service) Begin(ctx context.Context, r sched.Request) (context.Context, 
 func (e *Service) Crowded() bool { return e.scheduler.Crowded() }
 
 // Screen is that of [sched.Scheduler].
-func (e *Service) Screen(ctx context.Context, r sched.Request) error { return e.scheduler.Screen(ctx, r) }
+func (e *Service) Screen(ctx context.Context, r sched.Request) error {
+	return e.scheduler.Screen(ctx, r)
+}
 
 // Overloaded returns the refusal of a question for want of a slot.
 func Overloaded() *wire.Error { return overloaded() }
