@@ -302,10 +302,10 @@ func TestRunningTotalsNoticeWhatReachesOtherDays(t *testing.T) {
 
 // The write fills a gap on both sides of a midnight, and comes before each of the question's looks at the store in turn.
 func TestRunningTotalsShowAWriteWhollyOrNotAtAll(t *testing.T) {
-	for _, hold := range []int64{1, 5} {
+	for hold, detail := range map[int64]string{1: wire.DetailSummary, 2: wire.DetailSummary, 5: wire.DetailHoles} {
 		for turn, written := int64(1), true; written; turn++ {
 			w, r := newHoledSlice(t, hold), levelHours(6*24, "avg")
-			w.nodes[0].totals.Audit = false
+			w.nodes[0].totals.Audit, r.Detail = false, detail
 			w.compare(levelHours(2*24, "avg"))
 			before := w.withoutTotals(r)
 			var looks atomic.Int64
