@@ -45,7 +45,7 @@ func (w *twoWays) shareTotals() {
 	}
 }
 
-// plainNode returns one without totals that has the latest inventory.
+// plainNode returns a node without totals that has the latest inventory.
 func (w *twoWays) plainNode() *testNode {
 	w.plain.mu.Lock()
 	defer w.plain.mu.Unlock()
@@ -343,7 +343,8 @@ func TestRunningTotalsStayWithinTheirMemory(t *testing.T) {
 
 func TestOnlyAPartThatIsAskedForOftenGetsRunningTotals(t *testing.T) {
 	w, r := newHoledSlice(t, 1), levelHours(24, "avg")
-	w.nodes[0].totals.Audit, r.Match = false, `{machine=~"m[0-4]"}`
+	w.declare(held("other", "ayr", minute, 1, 0, 9))
+	w.nodes[0].totals.Audit, r.Match = false, `{machine=~"m."}`
 	for asked := range 12 {
 		w.compare(r)
 		if derived, _ := w.stats(); asked == 0 && derived > 0 || asked == 11 && derived != 1 {

@@ -37,7 +37,7 @@ type followers struct {
 	all      []*Follower
 }
 
-// followed is one of a source's followers, and the index that it has for the source.
+// followed links a source to a follower, with the index that the follower has for it.
 type followed struct {
 	*Follower
 	index int

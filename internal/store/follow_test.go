@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -72,5 +74,34 @@ func TestAFollowerLosesTrackWhereNoSpanTellsWhatHasChanged(t *testing.T) {
 		if !kept || !f.Lost() {
 			t.Errorf("it follows a flush: %t; it is lost after %s: %t", kept, name, f.Lost())
 		}
+	}
+}
+
+// BenchmarkLiveWrites reports the time for each reading of writes that continue 2,000 sources.
+func BenchmarkLiveWrites(b *testing.B) {
+	const sources, sliceSize = 2000, 125
+	for _, followed := range []bool{false, true} {
+		b.Run(fmt.Sprint("followed=", followed), func(b *testing.B) {
+			s, err := store.Open(memfs.New(), "shard", store.Options{})
+			must(b, err)
+			defer s.Close()
+			r, facts, ids := &replica{Shard: s, t: b}, make([]model.Fact, sources), make([]model.SourceID, sources)
+			for i := range facts {
+				ids[i] = model.NewSourceID(1, uint32(i+1))
+				facts[i] = model.Fact{Source: ids[i], Period: 1000, Epoch: origin, Time: origin - 1000, Step: 1000, Values: []float64{1}}
+			}
+			for slice := range slices.Chunk(ids, sliceSize) {
+				if followed {
+					r.follow(slice...)
+				}
+			}
+			for b.Loop() {
+				for i := range facts {
+					facts[i].Seq, facts[i].Time = facts[i].Seq+1, facts[i].Time+1000
+				}
+				r.Apply(facts)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*sources), "ns/reading")
+		})
 	}
 }

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"slices"
+
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
@@ -40,3 +42,14 @@ func Followed(shard Shard, f *Follower, from int64) (followed, sealed bool, _ er
 
 // FollowedBy tells whether a follower has heard of all changes up to the reader's snapshot.
 func (r *Reader) FollowedBy(f *Follower) bool { return r.store.FollowedBy(f) }
+
+// CountAlike tells whether the same facts count alike for two declarations of a source, wherever their starts and ends have no say.
+func CountAlike(a, b *catalog.Source) bool {
+	return a.Period == b.Period && a.Hold == b.Hold && a.Interval == b.Interval && a.Admitted() == b.Admitted() &&
+		slices.Equal(a.Amendments().Retracted, b.Amendments().Retracted)
+}
+
+// EndAlike tells whether two declarations of a source hide the same facts at its end, and cut its last hold alike.
+func EndAlike(a, b *catalog.Source) bool {
+	return a.End == b.End && a.Resumes == b.Resumes && a.Vouched == b.Vouched
+}

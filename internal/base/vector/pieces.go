@@ -19,9 +19,9 @@ func AddCounts(dst []int32, counts []uint16) {
 
 // PieceSums adds up the slots that some pieces have before one.
 type PieceSums struct {
-	// Flagged has those of the pieces whose kind has each of the six lowest flags.
+	// Flagged has the slots of the pieces whose kind has each of the six lowest flags.
 	Flagged [8]int32
-	// Weighed has those of the sixth flag, each times the weight of its rank.
+	// Weighed has the slots with the sixth flag, each times the weight of its rank.
 	Weighed int64
 }
 

@@ -70,7 +70,7 @@ func (s *scan) divideTotals(keeper *totals.Keeper, idleCores int) (total time.Du
 	return total
 }
 
-// takeSheaves appends those of a slice, and returns the sources that are left.
+// takeSheaves appends the sheaves of a slice, and returns the sources that are left.
 func (s *scan) takeSheaves(keeper *totals.Keeper, sheaves []sheaf, selected *catalog.Selected) (_ []sheaf, left catalog.Selected) {
 	roster := keeper.Roster(selected, s.Inventory)
 	if roster == nil || !roster.Serves(s.Span, s.WithinLives) {

@@ -33,9 +33,9 @@ func (b *book) adopt(m *maker, shard view.Shard, next *Roster) error {
 		was, is := &old.sources[lane], &next.sources[lane]
 		switch {
 		case !old.fit.Has(lane):
-		case !next.fit.Has(lane) || !countsAlike(was, is):
+		case !next.fit.Has(lane) || !view.CountAlike(was, is):
 			b.forget(lane, model.Always)
-		case was.Start != is.Start || !endsAlike(was, is):
+		case was.Start != is.Start || !view.EndAlike(was, is):
 			err := b.forgetEnds(&m.Reader, shard, lane, was, is)
 			if err != nil {
 				return err
@@ -71,7 +71,7 @@ func (b *book) forgetEnds(r *view.Reader, shard view.Shard, lane int, was, is *c
 	if was.Start != is.Start {
 		b.forget(lane, model.Span{To: before.To + is.Reach()})
 	}
-	if !endsAlike(was, is) {
+	if !view.EndAlike(was, is) {
 		b.forget(lane, after)
 	}
 	return nil

@@ -32,7 +32,7 @@ type book struct {
 	entries int
 	// recorded covers the days of the records.
 	recorded model.Span
-	// limits has those of each lane that still hold, and broken the lanes that have broken one.
+	// limits has, for each lane, the limits that still hold, and broken the lanes that have broken one.
 	limits []model.Limits
 	broken Lanes
 	// redeclared tells that the limits are yet to be read for the roster.

@@ -369,7 +369,7 @@ func (a *adder) addTo(share *level.Share, finish bool) {
 	}
 }
 
-// area is that of some units for a slot each, and of some for a millisecond.
+// area is some units that last a slot each, and some that last a millisecond.
 type area struct{ slots, rest int64 }
 
 // presence returns the slots that lie in holes, and those whose rows have a reading.

@@ -38,7 +38,7 @@ func stepsIn(list *[]float64, slots int) []float64 {
 	return *list
 }
 
-// AddTo is that of [level.Slotted].
+// AddTo adds the level to some slots of one day.
 func (c *curve) AddTo(to level.Slots) {
 	first, n := to.Range()
 	day := int((first*c.period - c.origin) / model.Day)

@@ -30,6 +30,7 @@ type maker struct {
 	// untimed has the lanes whose rows in some file are not the record's.
 	untimed          Lanes
 	earliest, latest [dayfile.MaxLanes]int32
+	fetcher          model.Prefetcher[vector.Memory]
 	changes          []view.Change
 	runs             []model.Fact
 }
@@ -69,7 +70,7 @@ func (s *snapshot) close() {
 
 func (s *snapshot) facts(lane int) *view.Facts { return &s.Sources[s.indexOf[lane]] }
 
-// blindIn returns those of some lanes that are blind in a span.
+// blindIn returns the lanes of a set that are blind in a span.
 func (s *snapshot) blindIn(lanes Lanes, span model.Span, declared *inventory.Snapshot) (blind Lanes, _ error) {
 	lanes = s.roster.mayBeBlind(lanes, span)
 	for lane := range lanes.All {
@@ -88,7 +89,7 @@ func (s *snapshot) blindIn(lanes Lanes, span model.Span, declared *inventory.Sna
 // neighbour, which may be nil, if it can. Where a file has totals of these very lanes, no reading is read.
 func (m *maker) derive(lanes Lanes, midnight int64, limits []model.Limits, neighbour *record, declared *inventory.Snapshot) (_ *record, err error) {
 	r := &record{lists: lists{midnight: midnight}}
-	m.tracer.begin(m.roster.pace, r.day())
+	m.begin(m.roster.pace, r.day())
 	r.blind, err = m.blindIn(lanes, r.day(), declared)
 	if err == nil {
 		err = m.gather(lanes)
@@ -98,6 +99,9 @@ func (m *maker) derive(lanes Lanes, midnight int64, limits []model.Limits, neigh
 	}
 	rank := 0
 	for lane := range lanes.All {
+		if rank%tile.Lanes == 0 {
+			m.prefetchHoles(lanes, lane)
+		}
 		if !m.trace(r, lane, rank) {
 			include(&m.unfit, lane)
 			return nil, nil
@@ -110,6 +114,18 @@ func (m *maker) derive(lanes Lanes, midnight int64, limits []model.Limits, neigh
 	}
 	m.draft.finish(r, nil, !isEmpty(m.roster.intricate))
 	return r, nil
+}
+
+// prefetchHoles asks memory for the tracer's day of the holes of some lanes, from one on.
+func (m *maker) prefetchHoles(lanes Lanes, first int) {
+	n := 0
+	for lane := range lanes.All {
+		if lane >= first && n < tile.Lanes {
+			m.fetcher.Add(m.facts(lane).Timeline)
+			n++
+		}
+	}
+	m.fetcher.Fetch(m.window, true)
 }
 
 // trace gives the tracer a lane, whose readings have been gathered, for a record. It fails if the lane is unfit.
@@ -315,7 +331,7 @@ func (m *maker) castOf(lanes Lanes, limits []model.Limits, neighbour *record) *c
 		return nil
 	}
 	for rank, lane := range c.laneOf {
-		c.widen(rank, m.own[lane].phases.padded())
+		c.widen(rank, m.own[lane].padded())
 	}
 	return c
 }
@@ -340,7 +356,7 @@ func (m *maker) fillDraft(c *cast) (ok bool) {
 		m.unfit = c.lanes
 		return false
 	}
-	d.reset(m.tracer.pace)
+	d.reset(m.pace)
 	for i, units := range m.levels.Units {
 		d.levels[i] = int64(units*each) >> (c.shift & 63)
 	}

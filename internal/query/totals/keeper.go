@@ -42,7 +42,7 @@ type Keeper struct {
 	began time.Time
 	books sync.Map // of *book, by bookKey
 
-	// partBytes is those of the bytes that parts of slices take.
+	// partBytes is how many of the bytes the parts of slices take.
 	bytes, partBytes, derived, patched atomic.Int64
 	// swept is when idle records were last looked for.
 	swept atomic.Int64
@@ -64,9 +64,9 @@ func (k *Keeper) now() int64 { return int64(time.Since(k.began) / time.Second) }
 // fewestLanes is the smallest number of sources that are quicker read from totals.
 const fewestLanes = 4
 
-// Roster returns that of the slice of which some sources are selected, or nil if totals do not serve them.
+// Roster returns the roster of the slice of which some sources are selected, or nil if totals do not serve them.
 func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot) *Roster {
-	if k.Memory == 0 || len(selected.Sources) < fewestLanes && !k.Audit {
+	if k.Memory == 0 || !k.Audit && (len(selected.Sources) < fewestLanes || !selected.Whole && len(selected.Sources) < fewestInParts) {
 		return nil
 	}
 	metric := selected.Sources[0].ID.Metric()
@@ -122,7 +122,7 @@ func (s *Sheaf) Size() int { return count(s.Lanes) }
 
 // A record of a part of a slice is derived from readings, which takes as long as several questions about it. So it is made only
 // once it has been asked for so often. Parts may take this share of the memory, and give way to whole slices.
-const askedForParts, shareOfParts = 6, 4
+const askedForParts, shareOfParts = 2, 4
 
 // Admit notes that a question wants a sheaf in a span, and tells whether totals should serve it. It returns how many
 // records must be derived first.
@@ -140,7 +140,7 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 		return 0, true
 	}
 	whole := k.Audit || isEmpty(without(both(s.Roster.fit, s.Roster.aliveIn(span)), s.Lanes))
-	if !whole && span.Length() > longestForParts {
+	if !whole && (span.Length() > longestForParts || count(s.Lanes) < fewestInParts) {
 		return 0, false
 	}
 	if !b.mu.TryLock() { // another question is deriving or patching
@@ -151,8 +151,8 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 	return lacking, ok && (lacking == 0 || k.hasRoom(int64(lacking)*s.Roster.recordBytes(), whole))
 }
 
-// longestForParts is the longest range for which a part gets records. Longer ones would take all the memory.
-const longestForParts = 9 * model.Day
+// A part gets records only for so long a range, and with so many lanes. Others would take all the memory.
+const longestForParts, fewestInParts = 9 * model.Day, 8
 
 // demand counts that the lacking records of a sheaf have been asked for. It returns their number, and whether all are due.
 func (b *book) demand(s Sheaf, days model.Span, whole bool, now int64) (lacking int, due bool) {
@@ -164,6 +164,7 @@ func (b *book) demand(s Sheaf, days model.Span, whole bool, now int64) (lacking 
 		}
 		e := b.lookUp(midnight, alive, now)
 		if e == nil && !whole && b.keeper.fits(entryBytes, false) {
+			b.makeWay(midnight)
 			e = b.find(midnight, alive, now)
 			b.makePart(e)
 		}
@@ -173,6 +174,25 @@ func (b *book) demand(s Sheaf, days model.Span, whole bool, now int64) (lacking 
 		}
 	}
 	return lacking, due
+}
+
+// makeWay keeps few parts of a day waiting for records, since lists of machines give ever new ones. The least wanted goes.
+func (b *book) makeWay(midnight int64) {
+	const mostWaiting = 32
+	entries, waiting, least := b.entriesOf(midnight), 0, -1
+	for i := range *entries {
+		e := &(*entries)[i]
+		if e.part && e.record == nil {
+			waiting++
+			if least < 0 || e.asked < (*entries)[least].asked {
+				least = i
+			}
+		}
+	}
+	if waiting >= mostWaiting {
+		b.account(&(*entries)[least], -entryBytes)
+		*entries, b.entries = slices.Delete(*entries, least, least+1), b.entries-1
+	}
 }
 
 func (e *entry) ask() int32 {

@@ -71,7 +71,7 @@ func (m *maker) patchLane(r, old *record, lane int, window model.Span) (ok bool,
 	defer clear(runs)
 	own, rank := &m.own[lane], r.rankOf(lane)
 	own.reset()
-	m.tracer.begin(m.roster.pace, window)
+	m.begin(m.roster.pace, window)
 	m.addRuns(own, m.facts(lane), runs)
 	if !m.trace(r, lane, rank) || m.levels.Places() > r.places {
 		return false, nil
@@ -81,7 +81,7 @@ func (m *maker) patchLane(r, old *record, lane int, window model.Span) (ok bool,
 			r.cast = new(*old.cast)
 			r.earliest, r.latest = slices.Clone(old.earliest), slices.Clone(old.latest)
 		}
-		r.widen(rank, own.phases.padded())
+		r.widen(rank, own.padded())
 	}
 	hourSlots := m.draft.hourSlots
 	first, end := int((window.From-r.midnight)/m.period), int((window.To-r.midnight)/m.period)

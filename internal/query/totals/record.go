@@ -120,7 +120,7 @@ func halves(p pair) (first, last int64) { return int64(uint32(p)), int64(uint64(
 
 // sums adds up some slots of some lanes. The words wrap around, which does no harm to their differences.
 type sums struct {
-	// level is that of the lanes in no doubt. The others are the stored levels of those in doubt, and their finite bounds.
+	// level adds up the lanes in no doubt. The others are the stored levels of the lanes in doubt, and their finite bounds.
 	level, observed, lower, upper int64
 	unbounded                     pair
 	tallies
@@ -286,7 +286,7 @@ func (r *record) bytes() int64 {
 	return int64(int(unsafe.Sizeof(*r)) + lists + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
 }
 
-// newCast returns that of some lanes, or else those whose limits are no whole numbers of units.
+// newCast returns the cast of some lanes, and the lanes whose limits are no whole numbers of units.
 func newCast(lanes tile.Set, s scale, limits []model.Limits) (_ *cast, unfit tile.Set) {
 	c := &cast{lanes: lanes, scale: s}
 	var known []model.Limits
@@ -312,7 +312,7 @@ func newCast(lanes tile.Set, s scale, limits []model.Limits) (_ *cast, unfit til
 	return c, unfit
 }
 
-// noPhase is that of a lane without readings.
+// noPhase is the phase of a lane without readings.
 const noPhase = math.MaxInt32
 
 // setClass counts a lane with some limits, and tells whether those fit the scale.
@@ -336,7 +336,7 @@ func (c *cast) setClass(k *class, limits model.Limits) (fits bool) {
 	return lowerFits && upperFits
 }
 
-// rankOf returns that of one of the lanes.
+// rankOf returns the rank of a lane that the cast has.
 func (c *cast) rankOf(lane int) (rank int) {
 	for _, word := range c.lanes[:lane/64] {
 		rank += bits.OnesCount64(word)

@@ -170,7 +170,7 @@ func (w *Worker) settleDoubts(shard view.Shard, roster *Roster, doubts []doubt, 
 	if len(doubts) == 0 {
 		return nil
 	}
-	s := &w.maker.snapshot
+	s := &w.snapshot
 	err := s.open(shard, roster, lanes, span)
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ type Roster struct {
 	all, fit, intricate, carried Lanes
 	// unusual has the intricate lanes whose holes are always counted from their timelines.
 	unusual Lanes
-	// unfit has those whose facts have been found not to suit a record.
+	// unfit has the lanes whose facts have been found not to suit a record.
 	unfit Lanes
 }
 
@@ -48,7 +48,7 @@ type life struct {
 // finestPeriod gives an hour as many slots as a piece can tell apart.
 const finestPeriod = 5000
 
-// paceOf returns that of a stream, or the zero pace if no record can have it.
+// paceOf returns a stream's pace, or the zero pace if no record can have it.
 func paceOf(s *catalog.Stream) pace {
 	p := pace{s.Period, max(s.Interval, s.Period)}
 	if p.period < finestPeriod || model.Hour%p.width != 0 || s.Hold == 0 || s.Reach() > model.Hour || s.HoldShortened() || s.Target != nil {
@@ -80,7 +80,8 @@ func newRoster(b *book, declared []catalog.Source, revision uint64, horizon int6
 	}
 	for lane := range r.intricate.All {
 		s := &r.sources[lane]
-		if s.Reach() == 0 || s.Reach() != r.reach || len(s.Amendments().Retracted) > 0 {
+		rules := view.RulesOf(s.Stream)
+		if s.Reach() == 0 || s.Reach() != r.reach || !rules.AllStand() {
 			include(&r.unusual, lane)
 		}
 	}
@@ -90,7 +91,8 @@ func newRoster(b *book, declared []catalog.Source, revision uint64, horizon int6
 func (r *Roster) enrol(lane int, s *catalog.Source) {
 	include(&r.fit, lane)
 	r.reach = max(r.reach, s.Reach())
-	if s.Reach() > 0 || s.Amended() {
+	rules := view.RulesOf(s.Stream)
+	if s.Reach() > 0 || !rules.Plain() {
 		include(&r.intricate, lane)
 	}
 	if s.Reach() > 0 && (s.Carried || s.Resumed != 0) {
@@ -125,7 +127,7 @@ func (r *Roster) aliveIn(span model.Span) (alive Lanes) {
 	return alive
 }
 
-// mayBeBlind returns those of some lanes whose level in a span may be that of an earlier term.
+// mayBeBlind returns the lanes of a set whose level in a span may be an earlier term's reading.
 func (r *Roster) mayBeBlind(lanes Lanes, span model.Span) (found Lanes) {
 	carried := both(lanes, r.carried)
 	for lane := range carried.All {
@@ -137,7 +139,7 @@ func (r *Roster) mayBeBlind(lanes Lanes, span model.Span) (found Lanes) {
 	return found
 }
 
-// Places sets the lane of each of some sources, which are among the declared ones and in their order.
+// Places appends the lane of each of some sources, which are among the declared ones and in their order.
 func (r *Roster) Places(lanes []uint8, sources []catalog.Source) []uint8 {
 	at := 0
 	for i := range sources {
@@ -178,14 +180,4 @@ func (r *Roster) continues(earlier *Roster) bool {
 	n := len(earlier.sources)
 	return r.pace == earlier.pace && r.horizon == earlier.horizon && len(r.sources) >= n &&
 		slices.EqualFunc(r.sources[:n], earlier.sources, func(a, b catalog.Source) bool { return a.StoredAs() == b.StoredAs() })
-}
-
-// countsAlike tells whether the facts of two sources count alike, wherever their starts and ends have no say.
-func countsAlike(a, b *catalog.Source) bool {
-	return a.Period == b.Period && a.Hold == b.Hold && a.Interval == b.Interval && a.Admitted() == b.Admitted() &&
-		slices.Equal(a.Amendments().Retracted, b.Amendments().Retracted)
-}
-
-func endsAlike(a, b *catalog.Source) bool {
-	return a.End == b.End && a.Resumes == b.Resumes && a.Vouched == b.Vouched
 }

@@ -21,8 +21,3 @@ func count(a Lanes) int {
 }
 
 func include(a *Lanes, lane int) { a[uint8(lane)/64] |= 1 << (uint8(lane) % 64) }
-
-func only(lane int) (a Lanes) {
-	include(&a, lane)
-	return a
-}

@@ -261,7 +261,7 @@ func (w *Worker) Report(lane int) (machine uint32, _ *Count) {
 	return w.sheaf.Roster.machines[lane], &w.counts[lane]
 }
 
-// Holes returns those of a lane that count in a span, until the next call. MayList must have asked for them.
+// Holes returns the holes of a lane that count in a span, until the next call. MayList must have asked for them.
 func (w *Worker) Holes(lane int, span model.Span) []model.Hole {
 	if !w.holed.lanes.Has(lane) { // it has none
 		return nil
