@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"net/url"
 	"slices"
@@ -88,6 +89,25 @@ func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
 		}
 	}
 	return best, nil
+}
+
+// QueryPages is [Client.Query] for an answer that may be too large for one reply. Each page is a whole answer about the
+// next of the buckets, with its own totals and reports. An error ends the pages.
+func (c *Client) QueryPages(ctx context.Context, q Query) iter.Seq2[*Answer, error] {
+	return func(yield func(*Answer, error) bool) {
+		rest := q
+		rest.Paged = true
+		for {
+			page, err := c.Query(ctx, rest)
+			isLast := err != nil || page.To >= rest.To
+			if !isLast {
+				rest.From = page.To
+			}
+			if !yield(page, err) || isLast {
+				return
+			}
+		}
+	}
 }
 
 // query sends a query to a node that has not answered it yet.

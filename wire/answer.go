@@ -27,6 +27,8 @@ type Answer struct {
 	Metric string `json:"metric"`
 	From   int64  `json:"from"`
 	To     int64  `json:"to"`
+	// Rest is the range that is left to ask for, if the answer is a page and not the last. Only JSON has it.
+	Rest Span `json:"rest,omitzero"`
 	// Step is the width of a bucket, unless those follow a Calendar in a Zone. Bucket i then runs from Edges[i]
 	// to Edges[i+1]. [Answer.Bucket] serves for both.
 	Step     Duration `json:"step,omitzero"`

@@ -52,6 +52,8 @@ func (d *answerDecoder) answerField(a *Answer) {
 		a.Zone = d.string()
 	case "edges":
 		d.decode(&a.Edges)
+	case "rest":
+		d.decode(&a.Rest)
 	case "sites":
 		d.decode(&a.Sites)
 	case "corrections":

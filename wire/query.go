@@ -62,6 +62,8 @@ type Query struct {
 	Tolerance string
 	// Wait is the longest that the answer is held back, until it is complete or good enough, or no more can come.
 	Wait Duration
+	// Paged lets a large answer be about only the first buckets. Its To then says where the next page begins.
+	Paged bool
 }
 
 // Selection returns the sources and the range that q is about.
@@ -101,6 +103,9 @@ func (q Query) Values() url.Values {
 	setUnlessEmpty(v, "detail", q.Detail)
 	if q.Partial {
 		v.Set("partial", "true")
+	}
+	if q.Paged {
+		v.Set("paged", "true")
 	}
 	setGoal(v, q.Tolerance, q.Wait)
 	return v
@@ -168,7 +173,7 @@ func parseSelection(v url.Values, now time.Time) (s Selection, err error) {
 // Then if they are absent. Its errors are of type *[Error].
 func ParseQuery(v url.Values, now time.Time) (Query, error) {
 	err := CheckParameters(v,
-		"metric", "from", "to", "tz", "step", "match", "by", "then", "over", "across", "detail", "partial", "tolerance", "wait")
+		"metric", "from", "to", "tz", "step", "match", "by", "then", "over", "across", "detail", "partial", "tolerance", "wait", "paged")
 	if err != nil {
 		return Query{}, err
 	}
@@ -187,15 +192,19 @@ func ParseQuery(v url.Values, now time.Time) (Query, error) {
 			return Query{}, Invalidf("step must be at least 1ms: leave it out for one bucket")
 		}
 	}
-	var partial string
-	var errs [6]error
+	var partial, paged string
+	var errs [7]error
 	q.By, errs[0] = parseBy(v.Get("by"))
 	q.Then, q.Over, errs[1] = parseReduction(v)
 	q.Across, errs[2] = oneOf(v, "across", "sum", "count", "min", "max", "avg")
 	q.Detail, errs[3] = oneOf(v, "detail", DetailSources, DetailHoles, DetailSummary)
 	partial, errs[4] = oneOf(v, "partial", "false", "true")
-	q.Partial = partial == "true"
+	paged, errs[6] = oneOf(v, "paged", "false", "true")
+	q.Partial, q.Paged = partial == "true", paged == "true"
 	q.Tolerance, q.Wait, errs[5] = parseGoal(v)
+	if q.Paged && q.Wait != 0 {
+		return q, Invalidf("a paged answer cannot wait: wait for one with fewer groups, and then ask for the pages")
+	}
 	return q, cmp.Or(errs[:]...)
 }
 

@@ -16,7 +16,7 @@ import (
 // This file judges answers: by a tolerance, and by whether they end a wait.
 
 // queryAsDocument answers in JSON from the decoded figures, which a calendar, a tolerance and a wait all need.
-func (s *server) queryAsDocument(w http.ResponseWriter, r *http.Request, q wire.Query) error {
+func (s *server) queryAsDocument(w http.ResponseWriter, r *http.Request, q wire.Query, rest wire.Span) error {
 	goal := goal{wait: q.Wait, anyChange: q.Tolerance != ""}
 	return s.answer(w, r, goal, func(ctx context.Context) (finding, error) {
 		a, err := markedAnswer(q, func(q wire.Query) (*wire.Answer, error) {
@@ -27,7 +27,7 @@ func (s *server) queryAsDocument(w http.ResponseWriter, r *http.Request, q wire.
 		}
 		found := finding{partial: len(a.Unavailable) > 0}
 		found.send = func(r *http.Request, waited *wire.Waited) error {
-			a.Waited = waited
+			a.Waited, a.Rest = waited, rest
 			return s.writeLargeJSON(w, r, a, itemsOf(a))
 		}
 		if a.GoodEnough != nil && *a.GoodEnough {

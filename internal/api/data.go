@@ -53,9 +53,13 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 	}
 	request := query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r), CouldBePartial: true}
 	request.NoNotes = !strings.Contains(r.Header.Get("Accept"), wire.ToldListings)
+	return sendPage(request, func(request query.Request) error { return s.sendAnswer(w, r, request) })
+}
+
+func (s *server) sendAnswer(w http.ResponseWriter, r *http.Request, request query.Request) error {
 	// The binary encoding has no room for edges, marks or sites, so those answers are JSON.
-	if q.Calendar != "" || q.Tolerance != "" || q.Wait != 0 {
-		return s.queryAsDocument(w, r, q)
+	if request.Calendar != "" || request.Tolerance != "" || request.Wait != 0 {
+		return s.queryAsDocument(w, r, request.Query, request.Rest)
 	}
 	if !callerOf(r).ReadsAll() {
 		r.Header.Del("Accept")

@@ -161,6 +161,12 @@ paths:
             vouched for a restore, the series are those of the declared machines, and `unavailable` has a group for each
             site whose producers wait, or one without labels.
           schema: {type: boolean, default: false}
+        - name: paged
+          in: query
+          description: >
+            Instead of refusing a large answer, give one about only its first buckets, with the range that is left in `rest`.
+            It does not go with `wait`.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/tolerance"
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout"
@@ -1194,6 +1200,7 @@ components:
           required: [across, series, source_count, holes_listed]
           properties:
             step: {$ref: "#/components/schemas/Duration"}
+            rest: {allOf: [{$ref: "#/components/schemas/Span"}], description: "The range to ask for next, if this is a page and not the last."}
             calendar: {type: string, description: "A calendar step, with `tz` and `edges` in place of `step`."}
             tz: {type: string}
             edges:

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -51,6 +52,9 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	}
 	defer archive.Close()
 	answer, err := archive.Query(ctx, q)
+	if client.HasCode(err, client.CodeTooLarge) && c.Format == formatCSV && q.Wait == 0 && q.Tolerance == "" {
+		return c.writePages(ctx, console, archive, q, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -74,4 +78,36 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	writeSites(console.Err, answer.Sites)
 	writeCorrections(console.Err, answer.Corrections)
 	return cmp.Or(c.concludeGoal(console.Err, answer.GoodEnough, answer.Waited), c.conclude(answer.Complete))
+}
+
+// writePages prints an answer that was refused as too large in CSV, a page at a time.
+func (c *queryCmd) writePages(ctx context.Context, console *Console, archive *client.Client, q client.Query, refusal error) error {
+	var rows *sheet
+	complete, noted := true, map[string]bool{}
+	for page, err := range archive.QueryPages(ctx, q) {
+		if rows == nil && client.HasCode(err, client.CodeInvalid) { // an earlier program has no pages
+			return refusal
+		}
+		if err != nil {
+			return err
+		}
+		if rows == nil {
+			rows = newSheet(console.Out, formatCSV, answerHeader(page, q.By)...)
+		}
+		err = writeAnswerRows(rows, page, q.By)
+		if err != nil {
+			return err
+		}
+		complete = complete && page.Complete
+		var notes strings.Builder
+		writeLackingHolds(&notes, "", page.Sources)
+		writeSeriesNotes(&notes, page)
+		writeSites(&notes, page.Sites)
+		writeCorrections(&notes, page.Corrections)
+		if !noted[notes.String()] {
+			noted[notes.String()] = true
+			fmt.Fprint(console.Err, notes.String())
+		}
+	}
+	return c.conclude(complete)
 }

@@ -154,6 +154,10 @@ func labelledHeader(by, columns []string) []string {
 
 // writeAnswerCSV prints a row for each cell. Its value is empty unless it is complete.
 func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
+	return writeAnswerRows(newSheet(out, formatCSV, answerHeader(a, by)...), a, by)
+}
+
+func answerHeader(a *client.Answer, by []string) []string {
 	columns := cellColumns
 	if a.Then != "" {
 		columns = append(slices.Clip(columns), "coverage")
@@ -161,8 +165,10 @@ func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 	if a.GoodEnough != nil {
 		columns = append(slices.Clip(columns), "good_enough")
 	}
-	header := labelledHeader(by, columns)
-	s := newSheet(out, formatCSV, header...)
+	return labelledHeader(by, columns)
+}
+
+func writeAnswerRows(s *sheet, a *client.Answer, by []string) error {
 	for _, series := range a.Series {
 		row, mayLack := labelFields(s, series.Labels, by), a.MayLack(&series)
 		for i, stored := range series.Stored {
@@ -190,7 +196,7 @@ func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 	}
 	for _, group := range a.Unavailable {
 		row := append(labelFields(s, group.Labels, by), itoa(a.From), itoa(a.To), "false")
-		s.row(append(row, make([]string, len(header)-len(row))...)...)
+		s.row(append(row, make([]string, len(answerHeader(a, by))-len(row))...)...)
 	}
 	return s.flush()
 }

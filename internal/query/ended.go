@@ -203,7 +203,7 @@ func (s *scope) checkLimits(q *scan.Question, groups int) error {
 	switch {
 	case int64(groups)*int64(q.Buckets) > MaxCells:
 		return wire.TooLargef("the query has %d series of %d buckets, and an answer may have %d cells: "+
-			"lengthen the step, shorten the range, or match or group fewer sources", groups, q.Buckets, MaxCells)
+			"lengthen the step, shorten the range, or match or group fewer sources; or ask for pages, with paged=true or --format csv", groups, q.Buckets, MaxCells)
 	case int64(s.sources)*int64(q.Buckets) > maxSourceBuckets:
 		return wire.TooLargef("the query has %d sources in each of %d buckets, and the limit on their product is %d: "+
 			"lengthen the step, shorten the range, or match fewer sources", s.sources, q.Buckets,

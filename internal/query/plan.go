@@ -24,11 +24,16 @@ import (
 // MaxCells is the most cells, series times buckets, that an answer may have.
 const MaxCells = 10_000_000
 
+// pageCells is the most that a page has, unless it is of one bucket. That is about 100 MB of JSON.
+const pageCells = 2_000_000
+
 // Request is a query and who asks it.
 type Request struct {
 	wire.Query
 	// Asker is the unit of fair sharing, such as a token's name or an address.
 	Asker string
+	// Rest is the range that follows a page.
+	Rest wire.Span
 	// Window, if set, is the width of a bucket, and Step only the distance from one to the next.
 	// There are as many buckets as end no later than To.
 	Window wire.Duration

@@ -73,6 +73,9 @@ func appendHead(b []byte, a *wire.Answer) []byte {
 	b = appendString(append(b, `{"metric":`...), a.Metric)
 	b = appendInt(b, `,"from":`, a.From)
 	b = appendInt(b, `,"to":`, a.To)
+	if a.Rest != (wire.Span{}) {
+		b = appendMarshaled(append(b, `,"rest":`...), a.Rest)
+	}
 	b = appendString(append(b, `,"step":`...), a.Step.String())
 	if a.Then != "" {
 		b = appendString(append(b, `,"then":`...), a.Then)
