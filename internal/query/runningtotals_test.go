@@ -2,6 +2,8 @@ package query
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,8 +11,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/totals"
 	"github.com/lacuna-archive/lacuna/model"
@@ -38,10 +42,10 @@ func newTwoWays(t *testing.T, seed uint64) *twoWays {
 	return w
 }
 
-// shareTotals gives all nodes those of the first, so that it does not matter which replica is asked.
-func (w *twoWays) shareTotals() {
-	for _, n := range w.nodes {
-		n.scanner = w.nodes[0].scanner
+// serveAlone leaves the first node the only one that can scan, so that no hedge asks for the same totals twice.
+func (w *twoWays) serveAlone() {
+	for _, n := range w.nodes[1:] {
+		n.setFault(func(context.Context, int) error { return errors.New("it does not serve") })
 	}
 }
 
@@ -200,7 +204,7 @@ func TestRunningTotalsFollowEveryChange(t *testing.T) {
 // newSteadySlice has a slice whose machines have all their readings of some days, but for those of one hour.
 func newSteadySlice(t *testing.T, machines, days int64) *twoWays {
 	w := newTwoWays(t, 1)
-	w.shareTotals()
+	w.serveAlone()
 	for i := range machines {
 		name := fmt.Sprint("m", i)
 		w.declare(held(name, "ayr", minute, 1, 0, 9))
@@ -247,7 +251,7 @@ func TestAChangeToOneSourceCostsOnlyItsDays(t *testing.T) {
 // m1 has one gap. Its readings end in the sixth.
 func newHoledSlice(t *testing.T, hold int64) *twoWays {
 	w := newTwoWays(t, 1)
-	w.shareTotals()
+	w.serveAlone()
 	for i := range 8 {
 		name := fmt.Sprint("m", i)
 		w.declare(held(name, "ayr", minute, hold, 0, 9))
@@ -330,15 +334,35 @@ func TestRunningTotalsStayWithinTheirMemory(t *testing.T) {
 	const memory = 100 << 10
 	w := newHoledSlice(t, 1)
 	keeper := w.nodes[0].totals
-	keeper.Config = totals.Config{Memory: memory}
-	for day := range int64(40) {
+	var seconds atomic.Int64
+	keeper.Config, keeper.Elapsed = totals.Config{Memory: memory}, func() time.Duration { return time.Duration(seconds.Load()) * time.Second }
+	ask := func(day int64) (bytes, derived int64) {
 		r := levelHours(24, "max")
 		r.From, r.To = r.From+day*model.Day, r.To+day*model.Day
 		w.compare(r)
+		bytes, derived, _ = keeper.Stats()
+		if bytes > memory {
+			t.Fatalf("%d days take %d bytes", derived, bytes)
+		}
+		return bytes, derived
 	}
-	if bytes, derived, _ := keeper.Stats(); bytes > memory || derived < 6 || derived >= 40 {
-		t.Errorf("%d days take %d bytes", derived, bytes)
+	var fitting int64
+	for day := range int64(40) {
+		_, fitting = ask(day)
 	}
+	if fitting < 6 || fitting >= 40 {
+		t.Fatalf("%d days have been derived", fitting)
+	}
+	waittest.Eventually(t, "older days to make room", func() bool {
+		seconds.Add(200)
+		_, derived := ask(39)
+		return derived > fitting
+	})
+	waittest.Eventually(t, "idle days to go", func() bool {
+		seconds.Add(7 * 3600)
+		bytes, _ := ask(0)
+		return bytes < memory/4
+	})
 }
 
 func TestOnlyAPartThatIsAskedForOftenGetsRunningTotals(t *testing.T) {

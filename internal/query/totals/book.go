@@ -5,7 +5,6 @@ import (
 	"errors"
 	"iter"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -23,7 +22,7 @@ type book struct {
 	// filled is some days in which all the fit lanes had a record, when they were last read. It is only a hint.
 	filled atomic.Pointer[model.Span]
 
-	mu       sync.Mutex
+	latch    latch   // guards the rest
 	roster   *Roster // of the records
 	follower *view.Follower
 	// version rises whenever changes are taken from the follower.
@@ -216,8 +215,10 @@ func (b *book) read(ctx context.Context, st *state, m *maker, shard view.Shard, 
 
 // readSome is read, but derives only a few of the records that are lacking.
 func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Question) (complete bool, _ error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	if !b.latch.take() {
+		return false, errUnserved
+	}
+	defer b.latch.release()
 	followed, sealed, err := view.Followed(shard, b.follower, q.From-s.Roster.reach)
 	if err != nil || b.closed || sealed && !b.keeper.Audit || s.Roster != b.roster && s.Roster != b.planned.Load() {
 		return false, errUnserved
@@ -401,7 +402,9 @@ func (b *book) patch(m *maker) error {
 
 // unchanged tells whether a state still has all the facts, up to those of a snapshot.
 func (b *book) unchanged(st *state, r *view.Reader) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	if !b.latch.take() {
+		return false
+	}
+	defer b.latch.release()
 	return st.version == b.version && r.FollowedBy(b.follower) && !b.follower.Changed()
 }

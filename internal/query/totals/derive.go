@@ -7,7 +7,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
-	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
@@ -30,59 +29,8 @@ type maker struct {
 	// untimed has the lanes whose rows in some file are not the record's.
 	untimed          Lanes
 	earliest, latest [dayfile.MaxLanes]int32
-	fetcher          model.Prefetcher[vector.Memory]
 	changes          []view.Change
 	runs             []model.Fact
-}
-
-// snapshot is one state of some lanes of a roster.
-type snapshot struct {
-	view.Reader
-	roster *Roster
-	lanes  Lanes
-	// indexOf has the reader's index of each lane, and laneAt the reverse.
-	indexOf [tile.MaxColumns]uint8
-	laneAt  []uint8
-	sources []catalog.Source
-}
-
-// open takes the snapshot. Unless it fails, the caller must call close.
-func (s *snapshot) open(shard view.Shard, roster *Roster, lanes Lanes, span model.Span) error {
-	s.sources, s.laneAt = roster.Sources(s.sources[:0], lanes), s.laneAt[:0]
-	for lane := range lanes.All {
-		s.indexOf[lane], s.laneAt = uint8(len(s.laneAt)), append(s.laneAt, uint8(lane))
-	}
-	err := s.Open(shard, s.sources, span)
-	clear(s.sources)
-	if err == nil {
-		s.roster, s.lanes = roster, lanes
-	}
-	return err
-}
-
-// close ends the snapshot, if it is open.
-func (s *snapshot) close() {
-	if s.roster != nil {
-		s.Close()
-		s.roster, s.lanes = nil, Lanes{}
-	}
-}
-
-func (s *snapshot) facts(lane int) *view.Facts { return &s.Sources[s.indexOf[lane]] }
-
-// blindIn returns the lanes of a set that are blind in a span.
-func (s *snapshot) blindIn(lanes Lanes, span model.Span, declared *inventory.Snapshot) (blind Lanes, _ error) {
-	lanes = s.roster.mayBeBlind(lanes, span)
-	for lane := range lanes.All {
-		is, err := s.Blind(int(s.indexOf[lane]), &s.roster.sources[lane], model.Always, declared)
-		if err != nil {
-			return blind, err
-		}
-		if is {
-			include(&blind, lane)
-		}
-	}
-	return blind, nil
 }
 
 // derive returns the record of some lanes in a day, or nil if it finds any unfit. The record shares the cast of a
@@ -97,11 +45,9 @@ func (m *maker) derive(lanes Lanes, midnight int64, limits []model.Limits, neigh
 	if err != nil || !isEmpty(m.unfit) {
 		return nil, err
 	}
+	m.prefetchHoles(lanes, r.day())
 	rank := 0
 	for lane := range lanes.All {
-		if rank%tile.Lanes == 0 {
-			m.prefetchHoles(lanes, lane)
-		}
 		if !m.trace(r, lane, rank) {
 			include(&m.unfit, lane)
 			return nil, nil
@@ -114,18 +60,6 @@ func (m *maker) derive(lanes Lanes, midnight int64, limits []model.Limits, neigh
 	}
 	m.draft.finish(r, nil, !isEmpty(m.roster.intricate))
 	return r, nil
-}
-
-// prefetchHoles asks memory for the tracer's day of the holes of some lanes, from one on.
-func (m *maker) prefetchHoles(lanes Lanes, first int) {
-	n := 0
-	for lane := range lanes.All {
-		if lane >= first && n < tile.Lanes {
-			m.fetcher.Add(m.facts(lane).Timeline)
-			n++
-		}
-	}
-	m.fetcher.Fetch(m.window, true)
 }
 
 // trace gives the tracer a lane, whose readings have been gathered, for a record. It fails if the lane is unfit.

@@ -14,7 +14,6 @@
 package totals
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,8 +38,9 @@ type Config struct {
 // Keeper has the running totals of a node. It is safe for concurrent use.
 type Keeper struct {
 	Config
-	began time.Time
-	books sync.Map // of *book, by bookKey
+	// Elapsed is the time since the keeper began. A test may replace it before the first question.
+	Elapsed func() time.Duration
+	books   sync.Map // of *book, by bookKey
 
 	// partBytes is how many of the bytes the parts of slices take.
 	bytes, partBytes, derived, patched atomic.Int64
@@ -56,10 +56,13 @@ type bookKey struct {
 }
 
 // New returns a keeper that has no totals yet.
-func New(cfg Config) *Keeper { return &Keeper{Config: cfg, began: time.Now()} }
+func New(cfg Config) *Keeper {
+	began := time.Now()
+	return &Keeper{Config: cfg, Elapsed: func() time.Duration { return time.Since(began) }}
+}
 
 // now returns the keeper's clock, which counts seconds.
-func (k *Keeper) now() int64 { return int64(time.Since(k.began) / time.Second) }
+func (k *Keeper) now() int64 { return int64(k.Elapsed() / time.Second) }
 
 // fewestLanes is the smallest number of sources that are quicker read from totals.
 const fewestLanes = 4
@@ -79,7 +82,7 @@ func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot
 		if !k.hasRoom(0, true) {
 			return nil
 		}
-		b := &book{keeper: k}
+		b := &book{keeper: k, latch: newLatch()}
 		b.used.Store(k.now())
 		found, _ = k.books.LoadOrStore(key, b)
 	}
@@ -143,11 +146,11 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 	if !whole && (span.Length() > longestForParts || count(s.Lanes) < fewestInParts) {
 		return 0, false
 	}
-	if !b.mu.TryLock() { // another question is deriving or patching
+	if !b.latch.try() { // another question is deriving or patching
 		return 0, whole
 	}
 	lacking, ok = b.demand(s, span, whole, now)
-	b.mu.Unlock()
+	b.latch.release()
 	return lacking, ok && (lacking == 0 || k.hasRoom(int64(lacking)*s.Roster.recordBytes(), whole))
 }
 
@@ -202,94 +205,6 @@ func (e *entry) ask() int32 {
 
 // recordBytes guesses the memory of a record.
 func (r *Roster) recordBytes() int64 { return 4096 + 2*model.Day/r.period }
-
-// All in seconds. A record that has not been used for idleAfter goes. While memory is short, so do those that have not been
-// used for displacedAfter. Younger ones stay, so that questions which need more than fits do not displace each other's.
-const sweepEvery, idleAfter, displacedAfter = 60, 6 * 3600, 120
-
-// fits tells whether there is memory for so many more bytes of whole slices, or of parts.
-func (k *Keeper) fits(bytes int64, whole bool) bool { return k.excess(bytes, whole) <= 0 }
-
-func (k *Keeper) excess(bytes int64, whole bool) int64 {
-	excess := k.bytes.Load() + bytes - k.Memory
-	if whole {
-		return excess
-	}
-	return max(excess, k.partBytes.Load()+bytes-k.Memory/shareOfParts)
-}
-
-// hasRoom is fits, if need be after the records that were used longest ago have gone.
-func (k *Keeper) hasRoom(bytes int64, whole bool) bool {
-	if !k.fits(bytes, whole) {
-		k.sweepAfter(2, bytes+k.Memory/32, whole)
-	}
-	return k.fits(bytes, whole)
-}
-
-// sweepAfter drops idle records, and makes some room if it can, unless the last sweep was less than some seconds ago.
-func (k *Keeper) sweepAfter(pause, room int64, forWhole bool) {
-	now, last := k.now(), k.swept.Load()
-	if now-last < pause || !k.swept.CompareAndSwap(last, now) {
-		return
-	}
-	k.sweep(now-idleAfter, func(e *entry) int64 { return e.used })
-	excess := k.excess(room, forWhole)
-	if excess <= 0 || room == 0 {
-		return
-	}
-	lastUse := func(e *entry) int64 {
-		switch {
-		case e.part && forWhole:
-			return e.used - displacedAfter - 1
-		case !e.part && !forWhole:
-			return now
-		}
-		return e.used
-	}
-	bytes := map[int64]int64{} // by the second of their last use
-	k.eachBook(func(_ any, b *book) {
-		for _, entries := range &b.days {
-			for i := range entries {
-				bytes[lastUse(&entries[i])] += entries[i].bytes()
-			}
-		}
-	})
-	before := now - idleAfter
-	for _, second := range slices.Sorted(maps.Keys(bytes)) {
-		if excess > 0 && second < now-displacedAfter {
-			before, excess = second+1, excess-bytes[second]
-		}
-	}
-	k.sweep(before, lastUse)
-}
-
-// sweep drops the records whose last use was before some time, and those of the books that have lost track. It closes idle books.
-func (k *Keeper) sweep(before int64, lastUse func(*entry) int64) {
-	k.eachBook(func(key any, b *book) {
-		if b.follower != nil && b.follower.Lost() {
-			b.reset()
-		}
-		b.remove(func(e *entry) bool { return lastUse(e) < before })
-		if b.entries == 0 && b.used.Load() < k.now()-displacedAfter && !b.closed {
-			b.reset()
-			b.closed = true
-			k.bytes.Add(-b.planned.Load().bytes())
-			k.books.Delete(key)
-		}
-	})
-}
-
-// eachBook visits, with their locks, the books that are not in use.
-func (k *Keeper) eachBook(visit func(key any, b *book)) {
-	k.books.Range(func(key, found any) bool {
-		b := found.(*book)
-		if b.mu.TryLock() {
-			visit(key, b)
-			b.mu.Unlock()
-		}
-		return true
-	})
-}
 
 var (
 	bytesDesc   = prometheus.NewDesc("lacuna_totals_bytes", "Memory of the running totals that level questions have had derived.", nil, nil)

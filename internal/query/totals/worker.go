@@ -158,6 +158,7 @@ func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayLis
 	whole := q.Whole(roster.period)
 	err = w.holed.open(shard, roster, needed, model.Span{From: whole.From - roster.reach, To: whole.To})
 	if err == nil {
+		w.holed.prefetchHoles(needed, q.Span)
 		blind, err = w.holed.blindIn(both(lanes, needed), q.Span, q.Inventory)
 	}
 	if err != nil {
@@ -213,9 +214,10 @@ func (w *Worker) checkBlind(blind Lanes, q *Question) bool {
 		compared := Either(roster.mayBeBlind(both(candidates, r.lanes), r.day()), without(r.blind, roster.carried))
 		differ := Either(without(both(blind, compared), r.blind), without(both(r.blind, compared), blind))
 		for lane := range differ.All {
-			roster.book.mu.Lock()
-			roster.book.forget(lane, r.day())
-			roster.book.mu.Unlock()
+			if roster.book.latch.take() {
+				roster.book.forget(lane, r.day())
+				roster.book.latch.release()
+			}
 			agree = false
 		}
 	}
