@@ -58,6 +58,17 @@ func (r *Reader) List(s *series.Samples, i int, span model.Span, visit func(name
 	return r.shard.note(s.List(stored, span, visit))
 }
 
+// Has is [series.Samples.Has] for source i.
+func (r *Reader) Has(s *series.Samples, i int, span model.Span) (bool, error) {
+	span = r.shown(i, span).Intersect(r.span)
+	stored, err := r.stored(i, span)
+	if err != nil {
+		return false, err
+	}
+	has, err := s.Has(stored, span)
+	return has, r.shard.note(err)
+}
+
 // Sift is [series.Sieve.Sift] for source i. The visitor may use the reader.
 func (r *Reader) Sift(s *series.Sieve, i int, span model.Span, visit func(metric string) error) error {
 	span = r.shown(i, span).Intersect(r.span)

@@ -19,6 +19,11 @@ func (r *Reader) List(s *Samples, i int, span model.Span, visit func(name int32)
 	return r.store.List(s, i, span, visit)
 }
 
+// Has tells whether List would visit any series.
+func (r *Reader) Has(s *Samples, i int, span model.Span) (bool, error) {
+	return r.store.Has(s, i, span)
+}
+
 // Sift visits the metrics in which target i may have a series of interest in a span: see [series.Sieve].
 func (r *Reader) Sift(s *series.Sieve, i int, span model.Span, visit func(metric string) error) error {
 	return r.store.Sift(s, i, span, visit)

@@ -120,6 +120,13 @@ func (w *Worker) listMetric(s *sifting, source int, metric string, span model.Sp
 		return nil
 	}
 	t := w.termFor(0, source, metric)
+	if isOneRow && len(t.tests) == 0 {
+		has, err := w.Reader.Has(&t.Samples, source, span)
+		if has {
+			err = w.meet(w.key)
+		}
+		return cmp.Or(err, w.ctx.Err(), w.spend(seriesCost))
+	}
 	var met time.Duration
 	err := w.Reader.List(&t.Samples, source, span, func(name int32) (err error) {
 		met++

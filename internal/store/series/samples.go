@@ -38,6 +38,7 @@ type Samples struct {
 	cursors    cursors
 	own        target
 	target     *target
+	listed     piece // that a listing has in hand
 
 	laneOf           []int32 // for each name: one more than its place in Lanes, while they are gathered
 	strand           strand  // that is being read
