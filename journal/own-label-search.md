@@ -13,8 +13,8 @@ A listing of them all took six times as long as the question, so only a sample w
 | The replicas say so in their reply to the question itself | A question about one machine goes to one shard, and the series that matters lies on another |
 | **A search of all targets, behind a sieve** | Chosen. It reads only stored data, after a barrier, so it covers every release and keeps no state |
 
-A band has the names of a metric's series once for all its members, and a head has each list once. The sieve reads those names, and sums up the label's values as "some lack it", "one value" or "several".
-Only a target for which that leaves room for the value is listed. No times are decoded for the others. Long names are streamed, so another machine's huge exporter costs time, but cannot get a small question refused.
+A band has the names of a metric's series once for all its members, and a head has each list once. The sieve, which [look-ups](selecting-series.md#look-ups) use too, reads those names.
+Only a target whose band or list has a series of the kind that is sought is listed. No times are decoded for the others. Long names are streamed, so another machine's huge exporter costs time, but cannot get a small question refused.
 
 The question used to ask which of three kinds of series there are. It now asks for one kind and stops at the first series, since a kind that no series has would keep the listing going to its end.
 
@@ -28,7 +28,7 @@ These are milliseconds in `BenchmarkExpressionsOfSeries`, with 1,000 targets on 
 | **every target, behind the sieve,** alternately with those | 13.0 to 16.2 | 13.4 to 14.9 | 3.9 to 5.7 |
 | every target without it, on another day | 40 | 33 | 18 |
 
-The sieve itself is an eighth of the last column. Most of the rest is the planning of a question over all targets.
+The sieve itself, in its first version, was an eighth of the last column. Most of the rest is the planning of a question over all targets.
 
 ## The note, after all
 

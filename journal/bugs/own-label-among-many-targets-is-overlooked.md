@@ -6,4 +6,4 @@
 
 **Fix.** [Every target is searched](../own-label-search.md), over the whole range. The sample and both its limits are deleted.
 
-**Tests.** `TestAnOwnLabelOfOneAmongManyTargetsIsFound`, which fails without the fix, and `TestASieveFindsTheSameValuesWhereverSeriesAreKept`.
+**Tests.** `TestAnOwnLabelOfOneAmongManyTargetsIsFound`, which fails without the fix, and `TestANodeThatWasCutOffKnowsOfNewMachinesAndOwnLabels`.
