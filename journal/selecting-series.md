@@ -16,7 +16,7 @@ Keep the files on a disk. In `/dev/shm` no page is ever read through [its mappin
 
 ## Selecting
 
-Each row has the changes above it too. The site's panels are the 13 that are cheapest to evaluate.
+Each row has the changes above it too. The site's panels are 11 of the 32, mostly cheap to evaluate.
 
 | change | one machine, 1 h | a site, 1 h | a site, 24 h | rules |
 |---|---|---|---|---|
