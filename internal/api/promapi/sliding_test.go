@@ -168,3 +168,21 @@ func TestTheFirstSlotAfterAVoidStandsTheSameWayInAnyRange(t *testing.T) {
 		t.Errorf("a long range gives %v, and the instant alone %v", long, short)
 	}
 }
+
+func TestALookbackTakesNoLimitsFromATermBeforeItsWindow(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	limited := func(most wire.Float) map[string]wire.Stream {
+		return map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: wire.Minute, Min: new(wire.Float(0)), Max: &most}}
+	}
+	a.declareAll(t,
+		wire.Machine{Name: "m", Term: 1, Site: "ayr", Start: minuteAt(0), Streams: limited(64)},
+		wire.Machine{Name: "m", Term: 2, Since: minuteAt(3), Streams: limited(8)})
+	a.send(t, "m", "jobs", 0, wire.Minute, 1, 2, 3, 4, 5)
+	r := v1.Range{Start: time.UnixMilli(*minuteAt(1)), End: time.UnixMilli(*minuteAt(9)), Step: time.Minute}
+	value, _ := ask(t, a, `max(jobs + 0)`, r, v1.WithLookbackDelta(2*time.Minute))
+	got := pointsOf(value)[point{"{}", "upper", *minuteAt(9)}]
+	if got != 8 {
+		t.Errorf("the upper bound in the second term is %v, want its limit of 8", got)
+	}
+}

@@ -224,7 +224,7 @@ func (l *leaf) travelling() float64 {
 func (e *evaluation) countManySeries(p *program, whole Instants) error {
 	const manyEach = 256 // series of a target
 	for _, l := range p.leaves {
-		if l.plan == nil || len(l.plan.targets) == 0 || p.isLeaf {
+		if l.plan == nil || len(l.plan.targets) == 0 || p.isLeaf || whole.Count == 1 && l.part != nil {
 			continue
 		}
 		at, _ := l.scope.when(whole)
@@ -233,6 +233,9 @@ func (e *evaluation) countManySeries(p *program, whole Instants) error {
 			continue
 		}
 		n, err := e.countSeries(l.plan, l.span(whole), l.survey.horizon)
+		if l.part != nil && wire.HasCode(err, wire.CodeTooLarge) { // they are too many to list, but need not all travel
+			n, err = max(MaxSeries, l.survey.sources*manyEach/8), nil
+		}
 		if err != nil {
 			return err
 		}

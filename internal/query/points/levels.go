@@ -25,6 +25,8 @@ type stand struct {
 	term          int
 	// index, unless it is 0, is that of the time among the chain's.
 	index int32
+	// laterTerms is how many terms after the first may give the last scrape.
+	laterTerms int32
 	// These are as in a [model.Stretch].
 	held, doubtful, certain bool
 }
@@ -182,21 +184,27 @@ func (w *Worker) findLastScrapes() {
 			facts := &w.Reader.Sources[w.chain[k]]
 			l.holes = facts.Holes(l.holes[:0], after)
 			if len(l.holes) > 0 {
-				s.term, s.doubtful, s.missing = anyTerm, true, s.missing+max(facts.Absent(l.holes, after).Missing(), 1)
+				s.include(k)
+				s.doubtful, s.missing = true, s.missing+max(facts.Absent(l.holes, after).Missing(), 1)
 			}
 		}
 	}
 }
 
-// anyTerm stands for all those of the chain.
-const anyTerm = -1
-
-func (w *Worker) limitsOf(term int) scrape.Limits {
-	if term != anyTerm {
-		return w.limits[term]
+// include lets the stand rest on one more term.
+func (s *stand) include(term int) {
+	if !s.held && !s.doubtful {
+		s.term = term
 	}
-	all := w.limits[0]
-	for _, l := range w.limits[1:] {
+	last := max(s.term+int(s.laterTerms), term)
+	s.term = min(s.term, term)
+	s.laterTerms = int32(last - s.term)
+}
+
+// limitsOf returns limits that hold for each term of a stand. The chain's other terms depend on the range, so they have no say.
+func (w *Worker) limitsOf(s *stand) scrape.Limits {
+	all := w.limits[s.term]
+	for _, l := range w.limits[s.term+1:][:s.laterTerms] {
 		all = scrape.Limits{Min: min(all.Min, l.Min), Max: max(all.Max, l.Max), TotalMax: max(all.TotalMax, l.TotalMax), MaxSeries: max(all.MaxSeries, l.MaxSeries)}
 	}
 	return all
@@ -219,14 +227,14 @@ func (w *Worker) setLevels(times []int64, values []float64) {
 		switch {
 		case s.doubtful && w.isTarget(): // it is among the unseen
 		case s.doubtful && s.certain:
-			w.points[i] = unknown(w.limitsOf(s.term), bounds.Certain, s.missing)
+			w.points[i] = unknown(w.limitsOf(s), bounds.Certain, s.missing)
 		case s.doubtful:
-			w.points[i] = unknown(w.limitsOf(s.term), bounds.Possible, s.missing)
+			w.points[i] = unknown(w.limitsOf(s), bounds.Possible, s.missing)
 		case !s.held || at == len(times) || times[at] != s.time:
 		case scrape.IsKnown(values[at]):
 			w.points[i] = bounds.Exactly(values[at])
 		case !w.Observed:
-			w.points[i] = unknown(w.limitsOf(s.term), bounds.Certain, 1)
+			w.points[i] = unknown(w.limitsOf(s), bounds.Certain, 1)
 		}
 	}
 }
@@ -234,13 +242,14 @@ func (w *Worker) setLevels(times []int64, values []float64) {
 // setUnseenLevels sets the worker's points to what a target's holes may hide.
 func (w *Worker) setUnseenLevels() hidden {
 	clear(w.points)
-	for i, s := range w.levels.stands {
+	for i := range w.levels.stands {
+		s := &w.levels.stands[i]
 		if s.doubtful {
-			w.points[i] = unknown(w.limitsOf(s.term), bounds.Possible, s.missing)
+			w.points[i] = unknown(w.limitsOf(s), bounds.Possible, s.missing)
 		}
 	}
 	return func(step int) (most, total float64) {
-		l := w.limitsOf(w.levels.stands[step].term)
+		l := w.limitsOf(&w.levels.stands[step])
 		return l.MaxSeries, l.TotalMax
 	}
 }

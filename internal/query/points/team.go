@@ -20,8 +20,6 @@ type Team struct {
 	// Batches have the tasks of each question.
 	Batches [][][]Task
 	Cost    time.Duration
-	// Cores is how many are worth waking at once, even for little work.
-	Cores int
 	// Memory grows by what the work holds.
 	Memory level.Memory
 
@@ -58,8 +56,9 @@ func (q *Question) Concerns(s *catalog.Source) bool {
 // streamsTogether is how many the store decodes at once.
 const streamsTogether = 64
 
-// A target may have a hundred times the usual series, so a little expected work on targets is worth an idle core.
-const worthACore, batchesEachCore = 250 * time.Microsecond, 3
+// A target may have a hundred times the usual series, so even a little expected work on targets is cut up for the idle cores.
+// They join in only if the first turn does not finish it.
+const leastBatchCost, batchesEachCore = 100 * time.Microsecond, 3
 
 // member is a machine of a team.
 type member struct {
@@ -76,8 +75,7 @@ func NewTeam(questions []*Question, selected [][]catalog.Selected, memory level.
 	members, owners := t.findMembers(selected)
 	batchCost := taskCost
 	if !questions[0].Lists() && len(members) > 0 && members[0].isTarget {
-		t.Cores = min(idleCores, int(t.Cost/worthACore))
-		batchCost = min(max(t.Cost/time.Duration(batchesEachCore*t.Cores+1), worthACore/2), taskCost)
+		batchCost = min(max(t.Cost/time.Duration(batchesEachCore*idleCores+1), leastBatchCost), taskCost)
 	}
 	t.makeBatches(members, batchCost)
 	t.eachSource(selected, func(question int, in *catalog.Selected, s *catalog.Source) {

@@ -80,7 +80,6 @@ type scan struct {
 	ofSources []*group // is reused while tasks are made
 	lanes     []uint8  // likewise
 	tasks     []task
-	cores     int              // that a light scan asks for at least
 	summed    *totals.Question // if any task has sheaves
 	audits    bool
 	holes     atomic.Int64 // counted so far
@@ -165,7 +164,7 @@ func (sc *Scanner) runTasks(
 		return sched.ErrEnough
 	}
 	if max(job.Cost, job.Rank) <= sched.LightCost {
-		job.Tasks = min(tasks, max(int(cost/turnLength)+1, s.cores))
+		job.Tasks = min(tasks, int(cost/turnLength)+1)
 	}
 	for ; job.Tasks > 0; job.Tasks = tasks - int(begun.Load()) {
 		if err := sc.scheduler.Run(ctx, job); err != nil {
