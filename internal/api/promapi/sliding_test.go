@@ -186,3 +186,13 @@ func TestALookbackTakesNoLimitsFromATermBeforeItsWindow(t *testing.T) {
 		t.Errorf("the upper bound in the second term is %v, want its limit of 8", got)
 	}
 }
+
+// A count of missing scrapes covers all of a subquery's range, and not only what the subquery's instants rest on.
+func TestASlidingCountOfMissingScrapesFallsWithALateOne(t *testing.T) {
+	t.Parallel()
+	d := &dashboard{scraped: startScraped(t, exporters(rand.New(rand.NewPCG(7, 8))))}
+	d.panels = []string{`present_over_time(max_over_time(load{machine="n1.ayr",__lacuna__="missing"}[2m])[9m:5m])`}
+	d.refresh(t, "the start")
+	d.write(t, wire.Write{Runs: []wire.Run{d.exporters[0].run(t, 55, 56)}})
+	d.refresh(t, "a late scrape")
+}

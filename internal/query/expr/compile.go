@@ -40,6 +40,8 @@ type program struct {
 	isLeaf bool
 	// atEdge tells that some part is pinned to start() or end().
 	atEdge bool
+	// recounts tells that some counts of missing readings come from questions that no leaf stands for.
+	recounts bool
 	// judges tells that a filter or a top-k goes by a variant that a selector names.
 	judges bool
 	// isCertain tells that they all ask for what certainly holds.

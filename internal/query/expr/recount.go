@@ -29,6 +29,7 @@ func (c *compiler) recounted(part parser.Expr, n node) node {
 	if c.holes != boundHoles || !c.combinesSeries(part) {
 		return n
 	}
+	c.recounts = true
 	var all []absences
 	parser.Inspect(part, func(node parser.Node, path []parser.Node) error {
 		if selector, ok := node.(*parser.VectorSelector); ok {

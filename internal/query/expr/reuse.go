@@ -137,7 +137,7 @@ func (e *evaluation) findKept(p *program, at Instants) (key string, old *keptRan
 // Sums of streams are as quick from the replicas' running totals.
 func (e *evaluation) mayReuse(p *program, at Instants) bool {
 	isPlain := !e.MustMatch && !e.ShowsMissing && len(e.OpenLabels) == 0 && e.Bound == Plain && !e.passesByRange()
-	if e.Kept == nil || !e.Slides || !isPlain || p.atEdge || p.holes == guessHoles || at.Count < 2 ||
+	if e.Kept == nil || !e.Slides || !isPlain || p.atEdge || p.recounts || p.holes == guessHoles || at.Count < 2 ||
 		e.Inventory.Current().Features < placement.DatedFeatures {
 		return false
 	}
