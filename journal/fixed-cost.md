@@ -13,11 +13,27 @@ What is left is flat: no function has 3%.
 Three nodes held 20,000 machines and eight days of two metrics. They shared four cores of an AMD EPYC with the asker, on a host whose load was 40 to 190 on 32 cores. Repeats of one build differ by a third there.
 So two clusters ran **at the same time**, one for each build, and got the same questions at a fixed rate: 500 small ones a second, 600 rules, or 150 panels. The rules and panels are drawn as the standing mix's, without its writes.
 Two clusters with one build differed by 8%, so in a *duel* the builds then change places, and the figure is the geometric mean of all pairs. Times are processor time on all nodes, with the kernel and the idle share.
-The asker checked only the status of each answer. The runs of `lacuna bench` below check the figures.
+That asker checked only the status of each answer. The standing runs are those of `lacuna bench`, which found no wrong figure.
 
 ## Had the last fixes made questions dearer?
 
-GATE
+Not on an idle archive, as far as this host can show. In three turns, a small question took 1.09, 1.19 and 1.28 ms at 448d370c, and 1.25, 0.98 and 1.23 at faa65462.
+Beside writes it stays open. The standing mix, on 10,000 machines for 24 s at 500 a second, took 2.67 and 2.87 ms against 2.90 and 3.48. But the host grew busier in the second turn, which may be all of that difference.
+
+## All changes together
+
+These include the first running totals, some of which were still being derived.
+
+| ms, at the same time | 448d370c | f0bd2db6 |
+|---|---|---|
+| a small level question | 1.57; 1.54; 1.94 | 1.26; 1.21; 1.64 |
+| a rule | 1.37; 1.51; 1.73 | 0.99; 1.08; 1.29 |
+| a panel | 4.18; 4.75; 4.70 | 3.40; 3.88; 3.68 |
+| in turn, with six askers in a closed loop: small | 1.14; 1.21; 1.14 | 1.08; 0.79; 1.02 |
+| the same for a rule | 1.04; 0.88; 0.80 | 0.71; 0.55; 0.68 |
+
+The short standing runs took 2.54 and 3.64 ms a little after f0bd2db6, the second while syncs stalled for a second. So they show no gain. In one profile of 2,650 µs, the scan was 780, and over half of that was
+`over` questions. The writes took at least 300, and the scheduler with Go's monitor 480.
 
 ## Each change by itself
 
@@ -25,13 +41,12 @@ GATE
 |---|---|---|
 | **An expression's labels are looked for only until a slice has them.** Each request to `/v1/eval` had listed the labels of all slices, twice | 205 of a rule's 1,907 µs, and more with more sites | profile |
 | **The JSON of an expression's value is written without reflection,** and bounds that equal the value copy its text. The library had also parsed each column again | 347 of a panel's 5,087 µs before. In the standing mix all that text is now 24 of 2,500 | profile |
-| **Sockets are read and written by raw system calls** (`base/socket`). Each ordinary call woke Go's monitor thread, which then took the processor from any write that lasted | SOCKETS | duel |
+| **Sockets are read and written by raw system calls** (`base/socket`). Each ordinary call woke Go's monitor thread, which then took the processor from any write that lasted | small 0.90 times, rule 0.91; all twelve pairs won | duel |
 | **Goroutines are used again** (`base/warm`), for shares, calls and the replicas' jobs. That replaces growing each new stack beforehand | small 0.976 times, rule 0.969; two pairs of twelve were worse | duel |
 | **The program's code lies on huge pages,** by `MADV_COLLAPSE`. A kernel may have put it there anyway, depending on how the file was written | 3 to 5% | four pairs with and four without, against a third build |
 | **A usual report is spelled from its record,** after an opening that is made once for each machine | 4.1, 3.4 and 3.4 ms for 40,000 became 1.9, 2.3 and 2.3 | `BenchmarkText/reports`, in turn |
 | **Terms are looked up only for machines that may have several.** One relabelled machine had made every `over` expression look up its whole slice | 60 of the standing mix's 2,500 µs before | profile |
 | Two timers fewer, and a short match is parsed without a job | too small to show | |
-| **A new profile for [guided builds](guided-builds.md)** | PGO | duel |
 
 ## What did not pay
 
@@ -40,6 +55,7 @@ GATE
 | **A sole request on the question's own goroutine** (d1e972f3, removed in f0bd2db6) | Small 0.953 times, rule 0.918, and all twelve pairs won. But nothing can hedge it, and a disk that hangs would hold the question for good. We kept the watcher |
 | **Rounds of wide barriers at least 5 ms apart** (7964ce45, removed in 5663a442) | With twelve askers, a question's writes to sockets fell from 28 to 20 on six nodes, and from 86 to 68 on 24. Its time did not: 4.9, 4.9 and 5.4 ms became 5.8, 4.8 and 4.6 on six, and 6.0, 5.6 and 4.9 became 6.2, 4.8 and 5.2 on 24. Thread switches stayed the same, probably since each round's timer wakes a thread too. More askers, on cores of their own, were not tried |
 | `TCP_CORK` around a reply, whose head and body leave in two writes | 1.002 times. The first write looked dear only because it is the one that wakes the client |
+| A new profile for [guided builds](guided-builds.md), of these very questions | Against an unguided build: small 1.006 times, rule 1.010, the mix 0.985. The release keeps its profile |
 | Polling loops that wake together, and a first look at a request only after 20 ms | A tenth fewer switches on idle nodes, and no gain in time |
 
 A small question about the last three days already stayed on the asked node. Its barrier cannot be shared without waiting, since two seldom meet in one round trip.
