@@ -34,7 +34,7 @@ type ranking struct {
 
 type namedMachine struct {
 	name string
-	// opening is that of its reports in JSON. Only the machines of a ranking have one.
+	// opening is the JSON with which the machine's reports begin. It is set only in a ranking.
 	opening string
 	term    int32 // as reports give it
 	id      uint32

@@ -40,7 +40,7 @@ type numbered struct{}
 
 func (numbered) Name(id uint32) (string, int) { return fmt.Sprint("n", id), int(id%5/4) * 2 }
 
-// Openings has those of two machines in three.
+// Openings knows two machines in three.
 func (n numbered) Openings(texts []string, of []subanswer.Report) {
 	for i, r := range of {
 		if name, term := n.Name(r.Machine); r.Machine%3 != 1 {

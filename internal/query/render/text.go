@@ -269,7 +269,8 @@ func (a *Answer) appendBinaryReports(b []byte, s *scratch, first, n int) ([]byte
 	a.Preload(a.Reports[first:][:n])
 	for i := first; i < first+n; i++ {
 		holes := a.readReport(&s.report, i)
-		if b = wire.AppendReport(b, &s.report); a.Head.HolesListed {
+		b = wire.AppendReport(b, &s.report)
+		if a.Head.HolesListed {
 			b = append(b, holes...)
 		}
 	}
