@@ -48,10 +48,7 @@ func (p *plan) scopeOf(q *scan.Question, omitEnded bool) (_ *scope, groups int, 
 		all := scope{sources: p.sources}
 		return s, s.groups(q), all.checkLimits(q, s.groups(q))
 	}
-	count := 0
-	for i := range s.selected {
-		count += s.ended.Count(&s.selected[i])
-	}
+	count := p.countEnded(s.ended)
 	if (count > fewEnded || count > 0 && !reports) && (omitEnded || !q.ByMachine()) {
 		// The level of a whole slice in one group comes from its totals, which beats a scan of most of it.
 		s = s.thin(q, omitEnded, func(in *catalog.Selected, ended int) bool {
@@ -61,14 +58,25 @@ func (p *plan) scopeOf(q *scan.Question, omitEnded bool) (_ *scope, groups int, 
 	groups = s.groups(q)
 	// Those with a broken limit go last, since they are owed a report.
 	for _, broken := range []bool{!reports, true} {
+		ended := catalog.Ended{By: q.From, Broken: broken}
 		if s.checkLimits(q, groups) == nil {
 			break
 		}
-		s = &scope{selected: p.selected, ended: catalog.Ended{By: q.From, Broken: broken}}
+		if int64(groups-p.countEnded(ended))*int64(q.Buckets) > MaxCells { // an ended source takes at most one group with it
+			continue
+		}
+		s = &scope{selected: p.selected, ended: ended}
 		s = s.thin(q, true, func(*catalog.Selected, int) bool { return true })
 		groups = s.groups(q)
 	}
 	return s, groups, s.checkLimits(q, groups)
+}
+
+func (p *plan) countEnded(ended catalog.Ended) (n int) {
+	for i := range p.selected {
+		n += ended.Count(&p.selected[i])
+	}
+	return n
 }
 
 // thin returns the scope without the ended sources of the slices where that is worth it.
