@@ -81,7 +81,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | What if a node is slow, but not dead? | [a sick node](sick-node.md) | |
 | How long does a fault hold users up? | [its slowest moments](slowest-moments.md) | [catching up](catching-up.md) |
 | How do nodes join and leave? | [moving replicas](membership.md) | [a move beside a lost disk](moves-beside-a-loss.md) |
-| How far does a cluster grow? | [cells, and 96 nodes](growth.md) | [what stopped scaling at first](scaling.md) |
+| How far does a cluster grow? | [cells, and 96 nodes](growth.md) | [level homes](level-homes.md); [unequal disks](unequal-disks.md); [what stopped scaling at first](scaling.md) |
 
 ## Backups and restores
 
@@ -117,9 +117,11 @@ An `over` question reduces each source over time, and then combines the sources.
 | question | start with | then |
 |---|---|---|
 | How is an `over` question scanned? | [where the bytes lie](in-place.md) | [cells by the batch](cells-by-the-batch.md); [without AVX-512](over-without-avx-512.md); [fusing its steps](sweeps-and-buckets.md). Earlier: [summaries](summaries.md); [side by side](scanning.md); [sweeping tiles](sweep.md) |
-| How is a level worked out? | [from the files' totals](levels-from-files.md) | [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md). Earlier: [cached totals](totals.md); [their cost](level-mix.md) |
+| How is a level worked out? | [running totals](running-totals.md) | [from the files' totals](levels-from-files.md); [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md). Earlier: [cached totals](totals.md); [their cost](level-mix.md) |
 | What can a scan leave out? | [visits to holes](regular-sources.md) | [sources that have ended](ended-sources.md) |
-| What does a question cost beside its scan? | [the floor](floor-outside-the-scan.md) | [the first pass at it](answer-cost.md); [the second](serving-questions.md); [sharing barriers](shared-barriers.md). Earlier: [who writes the answer](answer-encoding.md) |
+| What do relays and terms cost an `over` question? | [only seams and tails leave the vector path](over-for-relays-and-terms.md) | |
+| Where does PromQL run? | [on the replicas](expressions-on-replicas.md) | [windows that slide](sliding-windows.md); [ranges that slide](sliding-ranges.md); [selecting and decoding series](selecting-series.md); [finding a series' own site or machine](own-label-search.md) |
+| What does a question cost beside its scan? | [the floor](floor-outside-the-scan.md) | [sockets and goroutines](fixed-cost.md); [the first pass at it](answer-cost.md); [the second](serving-questions.md); [sharing barriers](shared-barriers.md). Earlier: [who writes the answer](answer-encoding.md) |
 | What do the first and the slowest questions wait for? | [starts, and long tasks](first-and-slowest-questions.md) | |
 | What does the compiler gain from a profile? | [guided builds](guided-builds.md) | |
 
@@ -131,7 +133,7 @@ A storm is the backlog of many sites that reconnect at once.
 |---|---|---|
 | Whose writes go first in a storm? | [admitting writes](storms.md) | [live readings first](live-first.md) |
 | How does a cluster bear 40,000 connections? | [one for each agent](agents.md) | [clients that calm down](calm-clients.md) |
-| Which question runs, waits or is refused? | [slots ahead of the plan](admission.md) | [what wide questions wait for](wide-waits.md); [recovering from an overload](recovery.md). Earlier: [scheduling](query-scheduling.md); [busy and overloaded](overload.md) |
+| Which question runs, waits or is refused? | [refusing at the door](the-door.md) | [slots ahead of the plan](admission.md); [what wide questions wait for](wide-waits.md); [recovering from an overload](recovery.md). Earlier: [scheduling](query-scheduling.md); [busy and overloaded](overload.md) |
 | What keeps requests from using up the memory? | [one account for all](request-memory.md) | |
 
 ## Interfaces and access
@@ -167,7 +169,7 @@ The headline is the benchmark of the main job: questions during a storm, while a
 
 | question | start with | then |
 |---|---|---|
-| What is measured, and how? | [the main job](main-job.md) | [the method](measuring.md); [the headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md); [rules, dashboards, relays and terms](wider-benchmark.md) |
+| What is measured, and how? | [the main job](main-job.md) | [the method](measuring.md); [the headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md); [rules, dashboards, relays and terms](wider-benchmark.md); [PromQL beside a peer](exporters-benchmark.md) |
 | How fast was each version on one host? | [today](headline-at-last.md); [with mapped files, three times](headline-three-times.md); [format 3 at first](headline-in-place.md) | before it: [the baseline](baseline.md); [the first version](first-version.md); [the second](second-version.md) |
 | What was last measured on an earlier version? | [the earlier figures](earlier-figures.md) | |
 | And on separate machines? | [the latest](six-machines-again.md); [format 3 at first](separate-machines.md) | before it: [six machines](six-machines.md); [full size, and 980 hosts](full-size.md) |
