@@ -86,7 +86,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 	e.splitOldVoids(nil)
 	voids := len(e.added) > spans
 	e.applyCorrections()
-	if err := firstError(e.decidePauses(at), e.keepApart(), e.checkReplacements()); err != nil {
+	if err := firstError(e.decidePauses(at), e.keepApart(), e.checkSlotsAcrossTerms(), e.checkReplacements()); err != nil {
 		return nil, err
 	}
 	if !voids && len(e.terms) == len(old) && slices.EqualFunc(e.terms, old, sameTerm) { // a take-back that gives all back leaves no record

@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -51,4 +54,39 @@ func TestNoHoldOutlastsATermIntoTheOtherKind(t *testing.T) {
 			expectCut("after an upgrade", mended[0], metric)
 		}
 	}
+}
+
+// declareWithinASlot declares two terms within a target's last slot. A finer stream of its metric begins in the second.
+func declareWithinASlot(t *testing.T, restore *wire.Restore) error {
+	hour := model.Floor(now, model.Hour) - model.Hour
+	start, second, third := hour-model.Hour, hour+1, hour+2
+	target := wire.Stream{Period: 10 * wire.Second, Target: &wire.Target{Profile: []wire.Rule{{Metric: "jobs"}}}}
+	without := target
+	without.Target = &wire.Target{Profile: target.Target.Profile, LeftOut: []string{"jobs"}}
+	s := founded("a", "b", "c")
+	s.cluster.Features = placement.DatedFeatures
+	_, err := declare(t, s, &wire.Declaration{Backdate: true, Restore: restore, Machines: []wire.Machine{
+		{Name: "m", Site: "a", Term: 1, Start: &start, End: &second, Streams: map[string]wire.Stream{"target/node": target}},
+		{Name: "m", Site: "a", Term: 2, Start: &start, Since: &second, End: &third, Streams: map[string]wire.Stream{"target/node": target}},
+		{Name: "m", Site: "a", Term: 3, Start: &start, Since: &third, Streams: map[string]wire.Stream{
+			"target/node": without, "jobs": {Period: 5 * wire.Second, Start: new(hour + 5000)},
+		}},
+	}})
+	return err
+}
+
+func TestNoStreamBeginsWithinTheLastSlotOfAnEarlierTermsTarget(t *testing.T) {
+	err := declareWithinASlot(t, nil)
+	if !wire.HasCode(err, wire.CodeConflict) || !strings.Contains(err.Error(), "twice") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// A restore refuses no machine for what an earlier version has allowed.
+func TestOpenAStoredStreamWithinATargetsLastSlotCountsTwice(t *testing.T) {
+	var found error
+	if declareWithinASlot(t, &wire.Restore{}) == nil {
+		found = errors.New("both count in one slot")
+	}
+	knowntest.Open(t, "both count", found)
 }

@@ -10,4 +10,7 @@ The first archive had made the cut while the middle term still had slots. A rest
 
 **Fix.** A hold is cut by whichever later term takes the metric up. An upgrade makes the cuts that stored inventories lack.
 
-**Tests.** `TestNoHoldOutlastsATermIntoTheOtherKind` has both directions and the upgrade, and [the list](../../internal/lab/chaos/testdata/hold-outlasts-an-empty-term.list) the restore. Both fail without the fix.
+**Its kin.** We then drew 500 machines with short terms, whose one figure is always 10, and asked whether any sum exceeds that. Two did: with two terms inside one slot, a finer stream began within a target's last slot.
+Neighbouring terms refuse that, and now all do. What an earlier version has stored, or a backup brings, is not refused, and is listed as open. About 3,700 more machines, and a copy of each from its listing, showed nothing.
+
+**Tests.** `TestNoHoldOutlastsATermIntoTheOtherKind` has both directions and the upgrade, and [the list](../../internal/lab/chaos/testdata/hold-outlasts-an-empty-term.list) the restore. Both fail without the fix. `TestNoStreamBeginsWithinTheLastSlotOfAnEarlierTermsTarget` has the refusal.
