@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -45,8 +44,7 @@ func (s *server) turnAway(w *responseWriter, r *http.Request) (refused bool) {
 	if s.Queries.Screen(r.Context(), w.request) == nil {
 		return false
 	}
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	if s.Excess.Note(host, 1) && !s.Excess.holdBack(r.Context(), began) {
+	if s.Excess.Note(hostOf(r), 1) && !s.Excess.holdBack(r.Context(), began) {
 		w.Header().Set("Connection", "close")
 	}
 	if !peeked { // the client may still be sending

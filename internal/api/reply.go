@@ -64,6 +64,9 @@ func (s *server) handler(path string, m methods) http.Handler {
 			err = found.serve(w, r)
 		case found.need == reader || found.need == anyToken:
 			err = s.asking(found.serve, w, r)
+			if w.status == http.StatusTooManyRequests || wire.HasCode(err, wire.CodeOverloaded) {
+				s.Excess.Note(hostOf(r), 1)
+			}
 		default:
 			err = s.accounted(found.serve, w, r)
 		}

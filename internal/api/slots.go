@@ -15,13 +15,17 @@ const maxUser = 128
 
 // asker names the sender of a query, and its user, so that nodes can share their time fairly.
 func asker(r *http.Request) string {
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	user := cmp.Or(r.Header.Get(wire.UserHeader), r.Header.Get(wire.GrafanaUserHeader))
 	user = user[:min(len(user), maxUser)]
 	if r.Pattern == "/v1/readings" || r.Pattern == "/v1/machines" { // a backup must outlast a flood of its own token's questions
 		user += askers.Copying
 	}
-	return askers.For(askers.At(callerOf(r).Name(), host), user)
+	return askers.For(askers.At(callerOf(r).Name(), hostOf(r)), user)
+}
+
+func hostOf(r *http.Request) string {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return host
 }
 
 // asking serves a request that needs a slot, and may have a deadline. It queues for the slot when it first has work to do, by when

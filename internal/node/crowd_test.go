@@ -27,7 +27,7 @@ func TestACrowdOfProducersPushesOutNoAskersHandshake(t *testing.T) {
 		held := make(chan struct{})
 		defer close(held)
 		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { <-held; return nil, net.ErrClosed }}
-		l, _ := listenTLS(all, config, 2, never, never, api.NewExcess(2), prometheus.NewRegistry())
+		l, _ := listenTLS(all, config, 2, never, never, never, api.NewExcess(2), prometheus.NewRegistry())
 		var ended [limit + 1]chan error
 		for i := range ended {
 			near, far := net.Pipe()

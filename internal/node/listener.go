@@ -31,6 +31,8 @@ const (
 	maxWaitingHandshakes = 16384
 	// crowdedPause lengthens a turn while the node has live writes enough from those that it let in.
 	crowdedPause = 4 * time.Millisecond
+	// floodHandshakesEachCore is how many a second, for the addresses of a flood, take about a tenth of a core.
+	floodHandshakesEachCore = 150
 	// A producer that makes up to fewWrites a second is in no hurry.
 	fewWrites = 2
 	// handshakeTimeout bounds the rest of a handshake that has waited.
@@ -53,8 +55,8 @@ var errHandshakeShed = errors.New("too many TLS handshakes are waiting")
 //
 // The handshake is the cheapest place for a producer to wait, so they come in slowly while crowded is true,
 // and yield while starved is.
-// The result counts the askers that wait.
-func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved func() bool,
+// Askers whose address is being refused come in slowly while crowdedByQuestions is true. The result counts the askers that wait.
+func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved, crowdedByQuestions func() bool,
 	excess *api.Excess, registerer prometheus.Registerer) (_ net.Listener, arriving func() int) {
 	outcomes := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_tls_handshakes_total",
@@ -69,15 +71,17 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved f
 	// A producer's live write costs about as much as its handshake, so this lets in what the node can serve.
 	askers, producers := newQueue("askers", cores), newQueue("producers", cores/2)
 
+	floodPace := rate.NewLimiter(rate.Limit(floodHandshakesEachCore*cores), floodHandshakesEachCore*cores)
+
 	queued := config.Clone()
 	queued.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		queue, patient := askers, slices.Contains(hello.SupportedProtos, wire.ProducerProtocol)
 		if patient || len(hello.SupportedProtos) == 0 {
 			queue = producers
 		}
+		host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
 		if !hello.Conn.(*queuedConn).awaitTurn(queue, patient) {
 			if queue == askers {
-				host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
 				excess.Note(host, 1)
 			}
 			return nil, errHandshakeShed
@@ -86,6 +90,8 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved f
 			if priority.Yield(hello.Context(), starved); crowded() {
 				time.Sleep(crowdedPause)
 			}
+		} else if excess.HasRefused(host) && crowdedByQuestions() {
+			time.Sleep(floodPace.Reserve().Delay())
 		}
 		if config.GetConfigForClient == nil {
 			return nil, nil
@@ -245,3 +251,6 @@ func (n *Node) crowded() bool { return n.ingest.Crowded() }
 
 // starved reports whether the node's wide questions get less than their share of the cores.
 func (n *Node) starved() bool { return n.queries.Starved() }
+
+// crowdedByQuestions reports whether questions wait for slots, or flood.
+func (n *Node) crowdedByQuestions() bool { return n.queries.Queueing() }

@@ -59,7 +59,7 @@ func starvedListener(t *testing.T, cost time.Duration, starved func() bool) (_ n
 	}}
 	raw := pipes{conns: make(chan net.Conn)}
 	t.Cleanup(func() { close(raw.conns) })
-	l, _ := listenTLS(raw, slow, 2, func() bool { return false }, starved, api.NewExcess(2), prometheus.NewRegistry())
+	l, _ := listenTLS(raw, slow, 2, func() bool { return false }, starved, func() bool { return false }, api.NewExcess(2), prometheus.NewRegistry())
 	return l, func() net.Conn {
 		near, far := net.Pipe()
 		raw.conns <- far

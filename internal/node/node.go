@@ -109,7 +109,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	n.handshaking = func() int { return 0 }
 	if cfg.Credentials != nil {
 		links.TLS, links.Trust = cfg.Credentials.PeerTLS(), cfg.Credentials
-		clients, n.handshaking = listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.starved, n.excess, n.registry)
+		clients, n.handshaking = listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.starved, n.crowdedByQuestions, n.excess, n.registry)
 	}
 	n.transport = peer.New(links)
 	if err := n.assemble(); err != nil {

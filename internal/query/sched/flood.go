@@ -35,7 +35,7 @@ func (g *gate) hasPlace(user *party) bool {
 	free := g.places - g.waiting()
 	for p := user; p != nil; p = p.parent {
 		if p.flood != nil {
-			free = min(free, 2*(p.working+1)-p.waiting)
+			free = min(free, p.working+2-p.waiting)
 		}
 	}
 	for p := user; p != nil; p = p.parent {

@@ -107,8 +107,11 @@ func (s *Scheduler) CountArriving(count func() int) { s.small.arriving = count }
 // Crowded tells whether requests are waiting for slots, or have lately been refused. Only then does their [Request] matter,
 // beyond the user.
 func (s *Scheduler) Crowded() bool {
-	return s.small.reviewing.Load() || s.wide.reviewing.Load() || s.refusals.any()
+	return s.Queueing() || s.refusals.any()
 }
+
+// Queueing tells whether requests have just waited for slots, or flood.
+func (s *Scheduler) Queueing() bool { return s.small.reviewing.Load() || s.wide.reviewing.Load() }
 
 // Waiting returns how many requests wait for a small slot.
 func (s *Scheduler) Waiting() int {
