@@ -252,5 +252,5 @@ func (n *Node) crowded() bool { return n.ingest.Crowded() }
 // starved reports whether the node's wide questions get less than their share of the cores.
 func (n *Node) starved() bool { return n.queries.Starved() }
 
-// crowdedByQuestions reports whether questions wait for slots, or flood.
-func (n *Node) crowdedByQuestions() bool { return n.queries.Queueing() }
+// crowdedByQuestions reports whether even small questions wait for slots.
+func (n *Node) crowdedByQuestions() bool { return n.queries.Waiting() > 0 }

@@ -151,6 +151,31 @@ func TestProducersHandshakesYieldToStarvedQuestions(t *testing.T) {
 	})
 }
 
+func TestOnlyTheAskersOfAFloodComeInSlowly(t *testing.T) {
+	for _, flooding := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			raw, excess := pipes{conns: make(chan net.Conn)}, api.NewExcess(1)
+			defer close(raw.conns)
+			never, always := func() bool { return false }, func() bool { return true }
+			l, _ := listenTLS(raw, &tls.Config{}, 1, never, never, always, excess, prometheus.NewRegistry())
+			dial, began := serveTLS(l, func() net.Conn {
+				near, far := net.Pipe()
+				raw.conns <- far
+				return near
+			}), time.Now()
+			for range 2 * floodHandshakesEachCore {
+				if flooding {
+					excess.Note("", 1) // the host of a pipe
+				}
+				_, _ = handshake(dial(), "http/1.1") // it fails after its turn, for want of a certificate
+			}
+			if took := time.Since(began); took.Round(time.Second) == time.Second != flooding {
+				t.Errorf("in a flood (%v), the handshakes took %v", flooding, took)
+			}
+		})
+	}
+}
+
 func TestQueuedProducersWaitWithoutDiallingAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const producers = 100

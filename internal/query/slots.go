@@ -30,9 +30,6 @@ func (e *Service) Begin(ctx context.Context, r sched.Request) (context.Context, 
 // Crowded tells whether questions are waiting for slots, or have lately been refused.
 func (e *Service) Crowded() bool { return e.scheduler.Crowded() }
 
-// Queueing is that of [sched.Scheduler].
-func (e *Service) Queueing() bool { return e.scheduler.Queueing() }
-
 // Screen is that of [sched.Scheduler].
 func (e *Service) Screen(ctx context.Context, r sched.Request) error {
 	return e.scheduler.Screen(ctx, r)

@@ -31,7 +31,7 @@ const handOverCost = 200 * time.Microsecond
 const smallSlots, wideSlots = 48, 4
 
 // placesEachCore bounds the requests that wait for either kind of slot. Each holds about 100 KB with its connection.
-const placesEachCore = 2048
+const placesEachCore = 1024
 
 var (
 	// ErrBusy refuses a request or a job in an overload.
@@ -107,11 +107,8 @@ func (s *Scheduler) CountArriving(count func() int) { s.small.arriving = count }
 // Crowded tells whether requests are waiting for slots, or have lately been refused. Only then does their [Request] matter,
 // beyond the user.
 func (s *Scheduler) Crowded() bool {
-	return s.Queueing() || s.refusals.any()
+	return s.small.reviewing.Load() || s.wide.reviewing.Load() || s.refusals.any()
 }
-
-// Queueing tells whether requests have just waited for slots, or flood.
-func (s *Scheduler) Queueing() bool { return s.small.reviewing.Load() || s.wide.reviewing.Load() }
 
 // Waiting returns how many requests wait for a small slot.
 func (s *Scheduler) Waiting() int {
