@@ -44,7 +44,7 @@ func (s *server) turnAway(w *responseWriter, r *http.Request) (refused bool) {
 	if s.Queries.Screen(r.Context(), w.request) == nil {
 		return false
 	}
-	if s.Excess.Note(hostOf(r), 1) && !s.Excess.holdBack(r.Context(), began) {
+	if s.Excess.Note(hostOf(r)) && !s.Excess.holdBack(r.Context(), began) {
 		w.Header().Set("Connection", "close")
 	}
 	if !peeked { // the client may still be sending

@@ -62,7 +62,7 @@ func TestOnlyRefusalsBeyondTheAffordedRateSwampANode(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			e := NewExcess(2)
 			for range perSecond {
-				e.Note("flooder", 1)
+				e.Note("flooder")
 				time.Sleep(time.Second / perSecond)
 			}
 			if e.Swamped() != want || !e.HasRefused("flooder") {

@@ -34,7 +34,7 @@ type Excess struct {
 // The node is swamped while it is in debt by over mostCredit. It owes at most mostDebt.
 const mostCredit, mostDebt = 500 * time.Millisecond, 900 * time.Millisecond
 
-// NewExcess returns that of a node.
+// NewExcess returns the meter of refusals for a node with so many cores.
 func NewExcess(cores int) *Excess {
 	return &Excess{price: time.Second / time.Duration(affordedEachCore*cores), kept: make(chan struct{}, keptEachCore*cores)}
 }
@@ -43,12 +43,12 @@ func (e *Excess) place(host string) *time.Time {
 	return &e.refusedAt[maphash.String(hostSeed, host)%uint64(len(e.refusedAt))]
 }
 
-// Note counts some refusals of a host, and tells whether the node is swamped.
-func (e *Excess) Note(host string, refusals int) (swamped bool) {
+// Note counts a refusal of a host, and tells whether the node is swamped.
+func (e *Excess) Note(host string) (swamped bool) {
 	now := time.Now()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	debt := min(max(e.paidUntil.Sub(now), 0)+time.Duration(refusals)*e.price, mostDebt)
+	debt := min(max(e.paidUntil.Sub(now), 0)+e.price, mostDebt)
 	e.paidUntil, *e.place(host) = now.Add(debt), now
 	return debt > mostCredit
 }
@@ -60,7 +60,7 @@ func (e *Excess) HasRefused(host string) bool {
 	return time.Since(*e.place(host)) < time.Second
 }
 
-// Swamped tells whether the node is.
+// Swamped tells whether the node has lately refused more than it can afford.
 func (e *Excess) Swamped() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -65,7 +65,7 @@ func (s *server) handler(path string, m methods) http.Handler {
 		case found.need == reader || found.need == anyToken:
 			err = s.asking(found.serve, w, r)
 			if w.status == http.StatusTooManyRequests || wire.HasCode(err, wire.CodeOverloaded) {
-				s.Excess.Note(hostOf(r), 1)
+				s.Excess.Note(hostOf(r))
 			}
 		default:
 			err = s.accounted(found.serve, w, r)

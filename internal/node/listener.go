@@ -82,7 +82,7 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved, 
 		host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
 		if !hello.Conn.(*queuedConn).awaitTurn(queue, patient) {
 			if queue == askers {
-				excess.Note(host, 1)
+				excess.Note(host)
 			}
 			return nil, errHandshakeShed
 		}

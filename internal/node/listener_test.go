@@ -165,7 +165,7 @@ func TestOnlyTheAskersOfAFloodComeInSlowly(t *testing.T) {
 			}), time.Now()
 			for range 2 * floodHandshakesEachCore {
 				if flooding {
-					excess.Note("", 1) // the host of a pipe
+					excess.Note("") // the host of a pipe
 				}
 				_, _ = handshake(dial(), "http/1.1") // it fails after its turn, for want of a certificate
 			}

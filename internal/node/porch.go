@@ -6,7 +6,6 @@ import (
 	"math"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,10 +19,9 @@ import (
 const (
 	// firstBytesPatience is how long the porch waits for a connection's first bytes. Without them, it lets the connection in.
 	firstBytesPatience = 250 * time.Millisecond
-	// A refusal waits briefPause, or a client that dials again at once would take all the cores. If that fills the porch's places,
-	// the client's questions are late whatever the node does, and jammedPause leaves the cores to answers.
-	briefPause, jammedPause = 80 * time.Millisecond, 500 * time.Millisecond
-	porchPlacesEachCore     = 512
+	// A connection keeps one of porchPlacesEachCore for porchPause before its refusal. That bounds what a client
+	// takes that dials again at once. Further connections stay with the kernel meanwhile.
+	porchPause, porchPlacesEachCore = 80 * time.Millisecond, 512
 	// firstBytes holds a ClientHello, or a question with its headers.
 	firstBytes = 8 << 10
 	// spareEachCore is how many questions, waiting or on new connections, keep a core from running dry.
@@ -39,9 +37,7 @@ type porch struct {
 	// hasEnough tells whether the node has questions enough to keep it busy.
 	hasEnough func() bool
 	// places has a token for each connection that is looked at, or waits for its refusal.
-	places chan struct{}
-	// jammed is when a connection last found no place, in Unix nanoseconds.
-	jammed  atomic.Int64
+	places  chan struct{}
 	refused prometheus.Counter
 
 	opening sync.Once
@@ -53,7 +49,7 @@ type porch struct {
 // refusals is what the porch needs of an [api.Excess].
 type refusals interface {
 	HasRefused(host string) bool
-	Note(host string, refusals int) (swamped bool)
+	Note(host string) (swamped bool)
 }
 
 type arrival struct {
@@ -93,7 +89,7 @@ func (p *porch) watch() {
 		if err == nil && p.hasEnough() {
 			host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 			if p.excess.HasRefused(host) {
-				p.takePlace()
+				p.places <- struct{}{}
 				go p.vet(conn, host)
 				continue
 			}
@@ -101,16 +97,6 @@ func (p *porch) watch() {
 		if !p.pass(arrival{conn, err}) {
 			return
 		}
-	}
-}
-
-// takePlace leaves further connections with the kernel while the porch is full.
-func (p *porch) takePlace() {
-	select {
-	case p.places <- struct{}{}:
-	default:
-		p.jammed.Store(time.Now().UnixNano())
-		p.places <- struct{}{}
 	}
 }
 
@@ -140,12 +126,8 @@ func (p *porch) vet(conn net.Conn, host string) {
 		return
 	}
 	p.refused.Inc()
-	pause := briefPause
-	if time.Since(time.Unix(0, p.jammed.Load())) < jammedPause {
-		pause = jammedPause
-	}
-	p.excess.Note(host, int(pause/briefPause)) // a long pause leaves as many more with the kernel
-	time.Sleep(pause)
+	p.excess.Note(host)
+	time.Sleep(porchPause)
 	socket.Dismiss(conn, first, refusal)
 }
 

@@ -59,7 +59,7 @@ func TestThePorchTurnsAwayOnlyDashboardsAndAskersHandshakes(t *testing.T) {
 type everyHost struct{}
 
 func (everyHost) HasRefused(string) bool { return true }
-func (everyHost) Note(string, int) bool  { return true }
+func (everyHost) Note(string) bool       { return true }
 
 func TestThePorchRepliesToAFloodAndLeavesAWriteUnread(t *testing.T) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")

@@ -30,7 +30,7 @@ func (e *Service) Begin(ctx context.Context, r sched.Request) (context.Context, 
 // Crowded tells whether questions are waiting for slots, or have lately been refused.
 func (e *Service) Crowded() bool { return e.scheduler.Crowded() }
 
-// Screen is that of [sched.Scheduler].
+// Screen refuses a question of a flood before anything is spent on it; see [sched.Scheduler.Screen].
 func (e *Service) Screen(ctx context.Context, r sched.Request) error {
 	return e.scheduler.Screen(ctx, r)
 }
@@ -38,7 +38,7 @@ func (e *Service) Screen(ctx context.Context, r sched.Request) error {
 // Overloaded returns the refusal of a question for want of a slot.
 func Overloaded() *wire.Error { return overloaded() }
 
-// CountArriving is that of [sched.Scheduler].
+// CountArriving has the questions that wait for a connection count as waiting for a slot.
 func (e *Service) CountArriving(count func() int) { e.scheduler.CountArriving(count) }
 
 // Waiting returns how many questions wait for a small slot.
