@@ -20,7 +20,7 @@ const fewMachines, fewestMachines = 1024, 64
 const briefRange = 8 * model.Day
 
 // accountEachWaiting keeps waiting requests, of 32 KiB each, from holding the memory that those with a slot need.
-const accountEachWaiting = 160 << 10
+const accountEachWaiting = 256 << 10
 
 // Begin returns the context for a request that must have a slot before it works; see [sched.Admit].
 func (e *Service) Begin(ctx context.Context, r sched.Request) (context.Context, *sched.Ticket) {
