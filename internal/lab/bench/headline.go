@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,9 +14,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
 
@@ -248,18 +251,29 @@ func (r *run) ask(ctx context.Context) error {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	g := newQuestioner(r.Federation, r.Mix, r.Seed)
+	// Each waiting question has a connection, and may have a second for a hedge. The faults and the writes need descriptors too.
+	waiting := semaphore.NewWeighted(vfs.DescriptorLimit() / 3)
 	for due := r.Begin.Add(-r.Warmup); due.Before(r.Begin.Add(r.Duration)); {
 		class, sendAt := g.nextClass(), due
 		q, seed := g.question(class, due.UnixMilli()), g.rng.Uint64()
 		if err := sleep.Until(ctx, due); err != nil {
 			return err
 		}
-		asking.Go(func() { r.askOne(ctx, r.askers, class, q, sendAt, seed) })
+		if waiting.TryAcquire(1) {
+			asking.Go(func() {
+				defer waiting.Release(1)
+				r.askOne(ctx, r.askers, class, q, sendAt, seed)
+			})
+		} else if !due.Before(r.Begin) {
+			r.update(func(rec *Record) { rec.add(class, due.Sub(r.Begin), 0, q.Values().Encode(), errNoDescriptor) })
+		}
 		due = due.Add(g.pause(r.Rate))
 	}
 	r.update(func(rec *Record) { rec.Repeats = g.repeats })
 	return nil
 }
+
+var errNoDescriptor = errors.New("it was not sent, since too many earlier questions were still waiting")
 
 func (r *run) askOne(ctx context.Context, c *client.Client, class Class, q client.Query, due time.Time, seed uint64) {
 	if r.RealSite != "" {
