@@ -208,6 +208,9 @@ func (n *Node) assemble() (err error) {
 		Programs: programs,
 		Totals:   totals.Config{Memory: cfg.totalsMemory(), Audit: cfg.AuditTotals},
 	})
+	if cfg.ownsProcess {
+		lastingBytes.Store(new(n.queries.TotalsBytes))
+	}
 	n.reads.Waiting = n.queries.DiskWait
 	n.queries.OnStarved(n.ingest.NoteStarved)
 	n.transport.Handle(methodStatus, n.serveStatus)
@@ -265,9 +268,9 @@ func (n *Node) run() error {
 	follow.update(n.keeper.Current())
 	n.replica.Store(r)
 	n.spawn(n.holdRoom)
-	n.tasks.Go(func() { n.readAhead(r) })
 	n.ingest.SetReplica(r)
 	n.queries.Serve(barrier(r))
+	n.tasks.Go(func() { n.readAhead(r) })
 	n.spawn(func() error { return n.prove(r) })
 	for snapshot := range n.keeper.Watch(n.ctx) {
 		follow.update(snapshot)

@@ -57,10 +57,16 @@ func (n *Node) cohorts(ids []model.SourceID, dst []uint64) {
 // A node leaves its shards' questions to the others for at most standAside, and fills the file cache for at most readAheadFor.
 const standAside, readAheadFor = 10 * time.Second, time.Minute
 
-// readAhead runs at a start. Meanwhile the node votes and saves, but is asked only what no ready replica can answer.
+// readAhead runs at a start, and has the running totals derived. Meanwhile the node votes and saves, but is asked only what no ready replica can answer.
 func (n *Node) readAhead(r *replica.Set) {
-	ready := func() { n.hasReadAhead.Store(true) }
-	defer time.AfterFunc(standAside, ready).Stop()
+	done := func() { n.hasReadAhead.Store(true) }
+	timer := time.AfterFunc(standAside, done)
+	ready := func() { // the files that running totals are derived from are in the cache
+		n.tasks.Go(func() {
+			defer timer.Stop()
+			n.queries.KeepTotals(n.ctx, done)
+		})
+	}
 	ctx, cancel := context.WithTimeout(n.ctx, readAheadFor)
 	defer cancel()
 	n.cfg.collectStart()

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 
@@ -27,8 +28,8 @@ type Resources struct {
 // and the rest is for unflushed readings, timelines and connections.
 func (r Resources) requestMemory() int64 { return r.Memory / 3 }
 
-// totalsMemory returns what running totals may take. They live long, so they hardly add to the garbage between collections.
-func (r Resources) totalsMemory() int64 { return r.Memory / 16 }
+// totalsMemory returns what running totals may take.
+func (r Resources) totalsMemory() int64 { return r.Memory / 10 }
 
 // stepsMemory returns what the kept steps of PromQL's ranges may take.
 func (r Resources) stepsMemory() int64 { return r.Memory / 32 }
@@ -89,10 +90,18 @@ func (r Resources) collectStart() {
 	}
 }
 
+// lastingBytes tells how much of the heap the running totals take. They make hardly any garbage, and so get no room for it.
+var lastingBytes atomic.Pointer[func() int64]
+
 func (r Resources) paceCollections() {
 	afterEachCollection(func(live int64) {
 		live = max(live, 4<<20) // the runtime treats a smaller heap as this large
-		debug.SetGCPercent(int(100*r.heapGoal(live)/live - 100))
+		var lasting int64
+		tell := lastingBytes.Load()
+		if tell != nil {
+			lasting = min((*tell)(), live*3/4)
+		}
+		debug.SetGCPercent(int(100*(lasting+r.heapGoal(live-lasting))/live - 100))
 	})
 }
 

@@ -186,6 +186,7 @@ func (h *headline) askAll(b *testing.B, questions []wire.Query, writes ...func()
 
 // warmUp reads every page once, derives the totals of all slices, and asks some questions of the mix. It returns the processor time in milliseconds.
 func (h *headline) warmUp(b *testing.B) (spent float64) {
+	h.keepTotals(h.now)
 	for _, s := range h.Streams {
 		for from := s.Start; from < h.now; from += sim.Week {
 			spent += h.askAll(b, []wire.Query{{

@@ -311,6 +311,7 @@ func TestRunningTotalsShowAWriteWhollyOrNotAtAll(t *testing.T) {
 			w, r := newHoledSlice(t, hold), levelHours(6*24, "avg")
 			w.nodes[0].totals.Audit, r.Detail = false, detail
 			w.compare(levelHours(2*24, "avg"))
+			r.To = start + 4*model.Day
 			before := w.withoutTotals(r)
 			var looks atomic.Int64
 			w.reading.Store(new(func() {
@@ -384,5 +385,50 @@ func TestSealedTimeGetsNoRunningTotals(t *testing.T) {
 	w.compare(levelHours(48, "avg"))
 	if derived, _ := w.stats(); derived > 0 {
 		t.Errorf("%d days have been derived", derived)
+	}
+}
+
+// keepTotals has all nodes derive running totals in the background, as at a start at some time. It waits for their home shards.
+func (c *testCluster) keepTotals(now int64) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running, ready sync.WaitGroup
+	c.t.Cleanup(func() {
+		cancel()
+		running.Wait()
+	})
+	for _, n := range c.nodes {
+		n.Now = func() time.Time { return time.UnixMilli(now) }
+		ready.Add(1)
+		running.Go(func() { n.KeepTotals(ctx, ready.Done) })
+	}
+	ready.Wait()
+}
+
+func TestAQuestionLeavesMostDerivingToTheBackground(t *testing.T) {
+	for name, now := range map[string]int64{"at a start": start + 5*model.Day, "after a question": start - model.Day} {
+		t.Run(name, func(t *testing.T) {
+			w, r := newHoledSlice(t, 1), levelHours(6*24, "avg")
+			for _, n := range w.nodes {
+				n.totals.Audit, n.totals.Memory = false, 0
+			}
+			w.nodes[0].totals.Memory = 1 << 20
+			if now < start {
+				w.compare(r)
+			}
+			if derived, _ := w.stats(); derived > 0 {
+				t.Fatalf("the question has derived %d days", derived)
+			}
+			w.keepTotals(now)
+			waittest.Eventually(t, "all days to be derived", func() bool {
+				derived, _ := w.stats()
+				return derived == 6
+			})
+			w.save(w.run("m1", 2500, 2500, 6))
+			waittest.Eventually(t, "a question to use them", func() bool {
+				w.compare(r)
+				_, patched := w.stats()
+				return patched > 0
+			})
+		})
 	}
 }

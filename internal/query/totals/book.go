@@ -19,6 +19,7 @@ type book struct {
 	// planned is the newest roster that a question has asked for.
 	planned atomic.Pointer[Roster]
 	used    atomic.Int64 // the keeper's clock
+	wished  atomic.Bool
 	// filled is some days in which all the fit lanes had a record, when they were last read. It is only a hint.
 	filled atomic.Pointer[model.Span]
 
@@ -233,8 +234,9 @@ func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Ques
 		err = b.adopt(m, shard, s.Roster)
 	}
 	lacking := b.look(st, s.Lanes, days, now)
+	mayDerive := func() bool { return lacking <= mostInQuestion || q.fills || b.keeper.Audit }
 	if err == nil && (b.redeclared || lacking > 0 || b.follower.Changed()) {
-		err = b.catchUp(m, shard, s.Lanes, days, lacking > 0)
+		err = b.catchUp(m, shard, s.Lanes, days, lacking > 0 && mayDerive())
 		lacking = b.look(st, s.Lanes, days, now)
 	}
 	if err != nil {
@@ -244,6 +246,10 @@ func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Ques
 	st.broken, st.version = b.broken, b.version
 	if lacking == 0 && s.Lanes == b.roster.fit {
 		b.noteFilled(days)
+	}
+	if !mayDerive() {
+		b.keeper.wish(*s, q.Span)
+		return false, errUnserved
 	}
 	if lacking == 0 || !isEmpty(without(s.Lanes, m.lanes)) {
 		return lacking == 0, nil

@@ -15,6 +15,8 @@ type Question struct {
 	Inventory *inventory.Snapshot
 	// Reports asks for the counts of each source.
 	Reports bool
+	// fills tells that it stands for a [Wish], and may derive any number of records.
+	fills bool
 
 	mu    sync.Mutex
 	plans []*plan

@@ -5,7 +5,7 @@
 // counts for the day. A question needs a look at one hour for each edge of a bucket (cells.go), and gets its reports from
 // the counts (reports.go). Peaks read the slots (curve.go).
 //
-// Records are only in memory. One is derived when a question first needs it, mostly from the totals and chains of the
+// Records are only in memory. They are derived ahead of questions (warm.go), mostly from the totals and chains of the
 // day's files (derive.go). A slice's book (book.go) follows the store, so a write costs only a note. After its barrier, a
 // question patches the book's records with what has been noted (patch.go), and drops those that a new declaration makes
 // untrue (adopt.go). So a record never gives an answer that the readings would not.
@@ -44,6 +44,7 @@ type Keeper struct {
 
 	// partBytes is how many of the bytes the parts of slices take.
 	bytes, partBytes, derived, patched atomic.Int64
+	wishes                             chan Wish
 	// swept is when idle records were last looked for.
 	swept atomic.Int64
 }
@@ -58,7 +59,7 @@ type bookKey struct {
 // New returns a keeper that has no totals yet.
 func New(cfg Config) *Keeper {
 	began := time.Now()
-	return &Keeper{Config: cfg, Elapsed: func() time.Duration { return time.Since(began) }}
+	return &Keeper{Config: cfg, wishes: make(chan Wish, mostWishes), Elapsed: func() time.Duration { return time.Since(began) }}
 }
 
 // now returns the keeper's clock, which counts seconds.
@@ -138,7 +139,7 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 		return 0, false
 	}
 	k.sweepAfter(sweepEvery, 0, false)
-	span, filled := s.Roster.reached(span), b.filled.Load()
+	asked, span, filled := span, s.Roster.reached(span), b.filled.Load()
 	if s.Lanes == s.Roster.fit && filled != nil && filled.Intersect(span) == span {
 		return 0, true
 	}
@@ -151,7 +152,12 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 	}
 	lacking, ok = b.demand(s, span, whole, now)
 	b.latch.release()
-	return lacking, ok && (lacking == 0 || k.hasRoom(int64(lacking)*s.Roster.recordBytes(), whole))
+	ok = ok && (lacking == 0 || k.hasRoom(int64(lacking)*s.Roster.recordBytes(), whole))
+	if ok && lacking > mostInQuestion && !k.Audit {
+		k.wish(s, asked)
+		return lacking, false
+	}
+	return lacking, ok
 }
 
 // A part gets records only for so long a range, and with so many lanes. Others would take all the memory.
@@ -207,7 +213,7 @@ func (e *entry) ask() int32 {
 func (r *Roster) recordBytes() int64 { return 4096 + 2*model.Day/r.period }
 
 var (
-	bytesDesc   = prometheus.NewDesc("lacuna_totals_bytes", "Memory of the running totals that level questions have had derived.", nil, nil)
+	bytesDesc   = prometheus.NewDesc("lacuna_totals_bytes", "Memory of the running totals of levels.", nil, nil)
 	derivedDesc = prometheus.NewDesc("lacuna_totals_derived_total", "Days of running totals that were derived from stored facts.", nil, nil)
 	patchedDesc = prometheus.NewDesc("lacuna_totals_patched_total", "Days of running totals that were patched after writes.", nil, nil)
 )

@@ -1,0 +1,94 @@
+package totals
+
+import (
+	"context"
+	"errors"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/view"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Deriving a day takes as long as reading it for a few questions. So a question derives only a day or two, such as the one
+// that has just begun. If it lacks more, it reads the sources and leaves a wish, which the keeper's owner has filled.
+
+// mostInQuestion is the most records of a sheaf that a question derives.
+const mostInQuestion = 2
+
+// mostWishes is how many may wait. Later ones are dropped, and come again with later questions.
+const mostWishes = 4096
+
+// Wish is some records that are worth deriving.
+type Wish struct {
+	Sheaf
+	Span model.Span
+	// asked tells that a question has lacked them. Others get only memory that is to spare.
+	asked bool
+}
+
+// Shard returns the shard of the sources.
+func (w *Wish) Shard() int { return w.Roster.sources[0].Machine.Shard }
+
+// Metric returns the id of their metric.
+func (w *Wish) Metric() uint32 { return w.Roster.sources[0].ID.Metric() }
+
+// Wishes gives what questions have lacked. Each wish must be passed to [Worker.Fill] or to [Wish.Drop].
+func (k *Keeper) Wishes() <-chan Wish { return k.wishes }
+
+// wish leaves a wish, unless the sheaf's book has one that waits.
+func (k *Keeper) wish(s Sheaf, span model.Span) {
+	if !s.Roster.book.wished.CompareAndSwap(false, true) {
+		return
+	}
+	w := Wish{s, span, true}
+	select {
+	case k.wishes <- w:
+	default:
+		w.Drop()
+	}
+}
+
+// Drop lets the wish's book have another.
+func (w *Wish) Drop() {
+	if w.asked {
+		w.Roster.book.wished.Store(false)
+	}
+}
+
+// HasSpareRoom tells whether there is memory for records that no question has asked for.
+func (k *Keeper) HasSpareRoom() bool { return k.fits(k.Memory/8, true) }
+
+// Foresee returns a wish for all the fit lanes of a roster in the kept part of some days, if any of their records is lacking.
+func (r *Roster) Foresee(days model.Span) (_ Wish, lacks bool) {
+	days.From = max(days.From, r.horizon+r.reach)
+	b := r.book
+	if count(r.fit) < fewestLanes || days.Empty() || !b.latch.try() {
+		return Wish{}, false
+	}
+	defer b.latch.release()
+	var recorded [mostDays]bool
+	for e := range b.each(days) {
+		recorded[e.day/model.Day%mostDays] = recorded[e.day/model.Day%mostDays] || !e.part
+	}
+	for midnight := model.Floor(days.From, model.Day); midnight < days.To && !lacks; midnight += model.Day {
+		lacks = !recorded[midnight/model.Day%mostDays] && !isEmpty(r.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
+	}
+	return Wish{Sheaf: Sheaf{r, r.fit}, Span: days}, lacks
+}
+
+// Fill derives the records of a wish, as far as they can be and have room.
+func (w *Worker) Fill(ctx context.Context, shard view.Shard, wish *Wish, declared *inventory.Snapshot) error {
+	defer wish.Drop()
+	defer w.Close()
+	b := wish.Roster.book
+	if !b.keeper.fits(0, true) || !wish.asked && !b.keeper.HasSpareRoom() {
+		return nil
+	}
+	b.used.Store(b.keeper.now())
+	q := &Question{Grid: model.Grid{Span: wish.Span}, Inventory: declared, fills: true}
+	err := b.read(ctx, &w.state, &w.maker, shard, &wish.Sheaf, q)
+	if errors.Is(err, errUnserved) {
+		return nil
+	}
+	return err
+}
