@@ -64,7 +64,7 @@ type keptSeries struct {
 
 const (
 	// A range is worth a voucher from so many steps, and so many sources × steps, on.
-	fewestSteps, fewestSourceSteps = 16, 2000
+	fewestSteps, fewestSourceSteps = 16, 500
 	// The steps of a range lie in about so many blocks, and its windows in no more than mostBlocks.
 	blocksInRange, mostBlocks = 32, 4096
 	// Steps are kept if evaluating them takes so many times as long as a voucher. Otherwise that is tried again after idleTime.
