@@ -25,6 +25,18 @@ So at this size the redesign gains only a seventh by itself. It is for size. Wit
 
 From 1,250 to 5,000 machines of exporters, the 32 panels of an hour cost 4.3 times as much together, and 30 of them 1.0 to 4.3 times. Two took 9.5 and 10.7 times in that run, and 4.6 and 3.8 when they were asked again by themselves.
 
+Beside VictoriaMetrics, with the work on windows and on the store that came at the same time, these are how many times as fast Lacuna was, as geometric means of waits:
+
+| | plain | `/observed` | the aim |
+|---|---|---|---|
+| panels of a site and of all sites, in three runs | 1.47, 1.50, 1.57 | 1.69, 1.73, 1.79 | 2 |
+| the same, on the panels that were not used for tuning, in one run | 1.03 | 1.29 | 2 |
+| sliding; and on those other panels | 2.38 to 2.59; 1.54 | 2.58 to 2.85; 1.73 | 1.5 |
+| rules; and the other rules | 2.36 to 2.62; 2.11 | 2.25 to 3.01; 2.31 | 2 |
+| the worst panel on new steps; and of the other panels | 0.34 to 0.41; 0.17 | | 0.5 |
+
+The peer's files were not merged, and its times for an hour were twice those of an earlier load, so those ratios flatter Lacuna.
+
 ## The design
 
 **One evaluator, in two places.** A replica parses the part's text, compiles it with the asked node's compiler, and runs it for a batch of machines at a time. Its leaves take their series straight from `points`.
@@ -49,6 +61,7 @@ Comparisons still need what rounding has lost, to see ties, so losses are droppe
 - **Streams have two sources of points, and they differ.** For a stream's level, `points` counts fewer missing readings than a native question, and knows more often that a point is there. A choice by the sources' periods would let a new machine widen an answer.
   So the choice goes by the step alone, and the way back keeps it. On 40,000 machines, decoding took 0.57 times a native question's time at steps of 5 minutes and 2.2 times at 18, hence the limit of 10.
 - **Waking idle cores at once** for small questions shortened heavy panels of a site by a quarter, and lengthened light ones by as much. Their sum stayed at 180 to 200 ms. The commit "Share even a little work on targets among the idle cores" has that.
+  Waking them as soon as the first batch showed much work gained nothing either: 157, 228 and 183 ms against 152, 168 and 293. A quiet host may judge both otherwise.
 - **Finding each source's machine through a map** took a fifth of an instant query at 400,000 machines, on one core. A question by itself now needs the map only where machines have terms.
 
 ## Not built: columns of floats
