@@ -35,7 +35,7 @@ Beside VictoriaMetrics, with the work on windows and on the store that came at t
 | rules; and the other rules | 2.36 to 2.62; 2.11 | 2.25 to 3.01; 2.31 | 2 |
 | the worst panel on new steps; and of the other panels | 0.34 to 0.41; 0.17 | | 0.5 |
 
-The peer's files were not merged, and its times for an hour were twice those of an earlier load, so those ratios flatter Lacuna.
+The peer's times for an hour of all sites were twice those of an earlier load of the same data, for a reason that I did not find. So these ratios may flatter Lacuna.
 
 ## The design
 
