@@ -80,7 +80,7 @@ func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 		return both(c.node(series, s), c.node(other, s), m.combine)
 	}
 	operand, how := c.node(series, s), operation{op, shortcut}
-	n := both(c.node(other, s.reduced()), operand, func(scalar, v vector, steps int) (vector, error) {
+	n := both(operand, c.node(other, s.reduced()), func(v, scalar vector, steps int) (vector, error) {
 		return v, c.each(len(v), steps, func(i int) { how.setAll(v[i].Points, v[i].Points, scalar[0].Points) })
 	})
 	if keepsName {
