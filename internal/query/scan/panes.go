@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -13,27 +12,8 @@ type panes struct {
 	edges []int64
 	// Bucket i is the panes from first[i] to end[i]-1. Both are empty if it is just pane i.
 	first, end []int
-	// rest[p] sums up the panes from p to the last split.
-	rest []reading
-	out  tile.Buckets
-}
-
-// reading sums up the stored readings of some panes. A sum is in the units of their table.
-type reading struct {
-	count int64
-	value float64
-	time  int64
-}
-
-// readingAt returns what some buckets have at an index.
-func readingAt(b *tile.Buckets, at int) (r reading) {
-	if r.count = int64(b.Count[at]); r.count > 0 && b.Stat != tile.Count {
-		r.value = b.Value[at]
-	}
-	if b.Stat == tile.Last {
-		r.time = b.Time[at]
-	}
-	return r
+	// recent has one bucket: the panes since the last split.
+	recent, out tile.Buckets
 }
 
 func (p *panes) reset(g *model.Grid) {
@@ -69,9 +49,7 @@ func (p *panes) edgesOf(bucket int) (from, to int) {
 	return p.first[bucket], p.end[bucket]
 }
 
-// join turns the figures of panes into those of buckets. The panes of a bucket are some before a
-// split, summed up backwards once, and some after it, summed up as they come. So the cost does not
-// grow with the overlap.
+// join turns the figures of panes into those of buckets, and may overwrite the panes.
 func (p *panes) join(in *tile.Buckets, sources int) *tile.Buckets {
 	if len(p.first) == 0 {
 		return in
@@ -87,16 +65,14 @@ func (p *panes) join(in *tile.Buckets, sources int) *tile.Buckets {
 		}
 		return &p.out
 	}
-	for source := range sources {
-		p.joinSource(in, source)
-	}
+	p.slide(in, sources)
 	if in.Stat == tile.Sum {
 		p.out.Sums.Load(p.out.Sums.Units, in.Sums.Places())
 	}
 	return &p.out
 }
 
-// slideSums is joinSource for sums that floats cannot add. Exact ones lose nothing by subtraction.
+// slideSums is slide for sums that floats cannot add. Exact ones lose nothing by subtraction.
 func (p *panes) slideSums(in *tile.Buckets, source int) {
 	var sum exact.Sum
 	var count float64
@@ -115,42 +91,28 @@ func (p *panes) slideSums(in *tile.Buckets, source int) {
 	}
 }
 
-func (p *panes) joinSource(in *tile.Buckets, source int) {
-	pane := func(i int) reading { return readingAt(in, i*in.Stride+source) }
-	p.rest = buffers.Sized(p.rest, len(p.edges))
-	var recent reading
+// slide joins the panes of all sources at once. The panes of a bucket are some before a split, summed up backwards once,
+// and some after it, summed up as they come. So the cost does not grow with the overlap.
+func (p *panes) slide(in *tile.Buckets, sources int) {
+	p.recent.Reset(sources, 1, in.Stat)
 	split, next := 0, 0
 	for i, first := range p.first {
 		if first >= split {
-			split, next, recent = p.end[i], p.end[i], reading{}
-			p.rest[split] = reading{}
-			for j := split - 1; j >= first; j-- {
-				p.rest[j] = pane(j).then(p.rest[j+1], in.Stat)
+			split, next = p.end[i], p.end[i]
+			for pane := split - 2; pane >= first; pane-- {
+				in.Append(pane, in, pane+1)
 			}
 		}
 		for ; next < p.end[i]; next++ {
-			recent = recent.then(pane(next), in.Stat)
+			if next == split {
+				p.recent.Copy(0, in, next)
+			} else {
+				p.recent.Append(0, in, next)
+			}
 		}
-		r, at := p.rest[first].then(recent, in.Stat), i*p.out.Stride+source
-		if p.out.Count[at], p.out.Value[at] = float64(r.count), r.value; in.Stat == tile.Last {
-			p.out.Time[at] = r.time
+		p.out.Copy(i, in, first)
+		if next > split {
+			p.out.Append(i, &p.recent, 0)
 		}
 	}
-}
-
-// then adds later readings.
-func (r reading) then(later reading, stat tile.Stat) reading {
-	switch {
-	case later.count == 0:
-		return r
-	case r.count == 0:
-	case stat == tile.Sum:
-		later.value += r.value
-	case stat == tile.Min:
-		later.value = min(later.value, r.value)
-	case stat == tile.Max:
-		later.value = max(later.value, r.value)
-	}
-	later.count += r.count
-	return later
 }

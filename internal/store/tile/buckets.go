@@ -99,6 +99,36 @@ func (b *Buckets) Figure(i int) exact.Sum {
 	return exact.Of(b.Value[i])
 }
 
+// bucketIn returns one bucket of a column of figures.
+func bucketIn[T any](figures []T, bucket, stride int) []T { return figures[bucket*stride:][:stride] }
+
+// Copy sets a bucket to one of some buckets with the same sources and statistic. Of sums it takes only the units.
+func (b *Buckets) Copy(bucket int, from *Buckets, other int) {
+	n := b.Stride
+	copy(bucketIn(b.Count, bucket, n), bucketIn(from.Count, other, n))
+	if b.Stat != Count {
+		copy(bucketIn(b.Value, bucket, n), bucketIn(from.Value, other, n))
+	}
+	if b.Stat == Last {
+		copy(bucketIn(b.Time, bucket, n), bucketIn(from.Time, other, n))
+	}
+}
+
+// Append is like Copy, but adds the other bucket's readings, which are later. Sums must be [vector.Sums.Addable], and be loaded anew afterwards.
+func (b *Buckets) Append(bucket int, from *Buckets, other int) {
+	n := b.Stride
+	counts, later := bucketIn(b.Count, bucket, n), bucketIn(from.Count, other, n)
+	vector.Add(counts, counts, later)
+	if b.Stat.hasFigure() {
+		combiners[b.Stat].Each(bucketIn(b.Value, bucket, n), bucketIn(from.Value, other, n))
+	}
+	for column := 0; column < n && b.Stat == Last; column++ {
+		if later[column] > 0 {
+			b.Value[bucket*n+column], b.Time[bucket*n+column] = from.Value[other*n+column], from.Time[other*n+column]
+		}
+	}
+}
+
 // addValues adds one or more readings at an index, given the time of the last.
 func (b *Buckets) addValues(i int, values []float64, time int64) {
 	v := values[len(values)-1]

@@ -23,6 +23,9 @@ type Table struct {
 	span    model.Span
 	sources int
 	filler  *filler
+	// These two are room for addEvenRun.
+	borders []int
+	units   []int64
 }
 
 // CutSlot is the slot in which an edge lies.
@@ -94,30 +97,6 @@ func (t *Table) AddRun(column int, f *model.Fact) {
 		}
 		t.addValues(bucket*t.Stride+column, f.Values[i:j], f.At(j-1))
 		i = j
-	}
-}
-
-// addEvenRun is AddRun for a reading in each slot, all at one offset.
-func (t *Table) addEvenRun(column int, f *model.Fact) {
-	first, phase, n := f.Time/t.Period, int32(f.Time%t.Period), int64(f.Len())
-	word, bit := column/Lanes%len(Set{}), uint64(1)<<(column%Lanes)
-	var from int64 // the first reading of the bucket that the edge closes
-	for e := t.bucketOf(first*t.Period) + 1; e < len(t.edges); e++ {
-		cut := &t.Cut[e]
-		to := min(cut.Slot-first, n)
-		switch {
-		case to == n || cut.Offset == 0:
-		case phase < cut.Offset:
-			cut.Early[word], to = cut.Early[word]|bit, to+1
-		default:
-			cut.Late[word] |= bit
-		}
-		if e > 0 && from < to {
-			t.addValues((e-1)*t.Stride+column, f.Values[from:to], f.Time+(to-1)*t.Period)
-		}
-		if from = to; cut.Slot-first >= n {
-			return
-		}
 	}
 }
 
