@@ -41,6 +41,8 @@ type Slice struct {
 	corrected   correctedMachines
 	late        lateIndex
 	targetIndex targetIndex
+	// counted is what [Catalog.Counted] last made of the slice, if that differs from it.
+	counted atomic.Pointer[Slice]
 }
 
 // members is a set of indexes into Slice.Machines.
