@@ -43,6 +43,9 @@ func (r Resources) maxConnections() int {
 	return int(max(min(left, r.Memory/4/connectionBytes), 16))
 }
 
+// bytesPerHeapSample suits a heap of gigabytes. At Go's 512 KiB, the stacks of the samples take 1% of a busy node's time.
+const bytesPerHeapSample = 8 << 20
+
 // TuneProcess sets up the Go runtime of a process that runs one node. It respects
 // the variables GOMAXPROCS, GOMEMLIMIT and GOGC, and a container's limits.
 func TuneProcess() (Resources, error) {
@@ -51,6 +54,7 @@ func TuneProcess() (Resources, error) {
 	// thread to spare. With spare threads the operating system does the choosing, and it prefers
 	// everything else to heavy queries. So from here on, GOMAXPROCS is not the number of cores.
 	runtime.GOMAXPROCS(2*r.Cores + 2)
+	runtime.MemProfileRate = bytesPerHeapSample
 	var err error
 	limit := leastOf(memoryHigh(os.DirFS("/")), leastOf(memlimit.FromCgroup, memlimit.FromSystem))
 	r.Memory, err = memlimit.Set(memlimit.WithRatio(0.8), memlimit.WithProvider(limit))

@@ -85,13 +85,14 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	}
 	for k, p := range inScanOrder(r.parts[first:end]) {
 		var err error
-		switch day := (model.Span{From: p.base(), To: p.base() + model.Day}); {
-		case p.format == 1 || len(r.narrowings) > 0 && r.hides(i, j, day):
-			err = r.scanShown(p, i, j, to)
+		hiding := r.hiding(i, j, span.Intersect(model.Span{From: p.base(), To: p.base() + model.Day}))
+		switch {
+		case p.format == 1 || p.format == 2 && hiding != tile.Set{}:
+			err = r.scanShown(p, i, firstColumns(j-i), to)
 		case p.format == 2:
 			err = r.scanPages(p, to)
 		default:
-			err = r.scanGroups(first+k, to)
+			err = r.scanGroups(first+k, hiding, to)
 		}
 		if err != nil {
 			return r.shard.note(p.damage(err))
@@ -121,13 +122,20 @@ func inScanOrder(parts []*part) iter.Seq2[int, *part] {
 	}
 }
 
-func (r *Reader) scanGroups(place int, to scanner) error {
+// scanGroups adds a part to a scanner. Only the columns that are hiding readings go source by source.
+func (r *Reader) scanGroups(place int, hiding tile.Set, to scanner) error {
 	var room [4]Piece
 	pieces, err := r.batch.appendPieces(room[:0], r.parts[place], place)
 	for k := 0; k < len(pieces) && err == nil; k++ {
-		err = r.Use(&pieces[k], func(g *dayfile.Group) error { return to.AddGroup(g, pieces[k].Columns) })
+		columns, some := pieces[k].columnsBut(hiding)
+		if some {
+			err = r.Use(&pieces[k], func(g *dayfile.Group) error { return to.AddGroup(g, columns) })
+		}
 	}
-	return err
+	if err != nil || hiding == (tile.Set{}) {
+		return err
+	}
+	return r.scanShown(r.parts[place], r.batch.from, hiding, to)
 }
 
 func (r *Reader) scanPages(p *part, to scanner) error {

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -14,7 +15,7 @@ type narrowing struct {
 }
 
 // Narrow makes the reader give only those readings of source i that lie in a span. Its timeline stays as it is. The
-// others must all lie in hidden, whose days are then read source by source.
+// others must all lie in hidden, where the source is then read by itself.
 func (r *Reader) Narrow(i int, shown, hidden model.Span) {
 	r.narrowings, r.counted.to = append(r.narrowings, narrowing{i, hidden, shown}), 0
 }
@@ -33,17 +34,46 @@ func (r *Reader) shown(i int, span model.Span) model.Span {
 	return span
 }
 
-// hides tells whether any of the sources from i to j-1 may have hidden readings in a span.
-func (r *Reader) hides(i, j int, span model.Span) bool {
-	return slices.ContainsFunc(r.narrowings, func(o narrowing) bool { return i <= o.source && o.source < j && !o.Intersect(span).Empty() })
+// hiding returns the columns of the sources from i to j-1 that may have hidden readings in a span.
+func (r *Reader) hiding(i, j int, span model.Span) (columns tile.Set) {
+	for _, o := range r.narrowings {
+		if i <= o.source && o.source < j && !o.Intersect(span).Empty() && !columns.Has(o.source-i) {
+			columns.Flip(o.source - i)
+		}
+	}
+	return columns
 }
 
-// scanShown adds what a part shows of the sources from i to j-1. It goes source by source.
-func (r *Reader) scanShown(p *part, i, j int, to scanner) error {
+// firstColumns returns the set of so many columns.
+func firstColumns(n int) (columns tile.Set) {
+	for column := range n {
+		columns.Flip(column)
+	}
+	return columns
+}
+
+// columnsBut returns the piece's Columns with -1 in place of some, and whether any other is left.
+func (p *Piece) columnsBut(some tile.Set) (columns []int16, anyLeft bool) {
+	if some == (tile.Set{}) {
+		return p.Columns, true
+	}
+	columns = slices.Clone(p.Columns)
+	for lane, column := range columns {
+		if column >= 0 && some.Has(int(column)) {
+			columns[lane] = -1
+		}
+		anyLeft = anyLeft || columns[lane] >= 0
+	}
+	return columns, anyLeft
+}
+
+// scanShown adds what a part shows of some columns of the batch that begins with source i. It goes source by source.
+func (r *Reader) scanShown(p *part, i int, columns tile.Set, to scanner) error {
 	var runs []model.Fact
 	c := newCursor(p, false)
 	defer c.lanes.rest()
-	for column, src := range r.sources[i:j] {
+	for column := range columns.All {
+		src := r.sources[i+column]
 		if r.shown(i+column, model.Span{From: p.base(), To: p.base() + model.Day}).Empty() {
 			continue
 		}

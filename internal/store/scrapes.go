@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/store/series"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
@@ -109,7 +110,7 @@ func (r *Reader) Levels(
 	s *series.Samples, i int, classes []int32, span model.Span, period, hold int64, to series.Destination,
 ) (ok bool, _ error) {
 	j := i + len(classes)
-	if err := r.beginBatch(i, j); err != nil || r.hides(i, j, span.Whole(model.Day)) {
+	if err := r.beginBatch(i, j); err != nil || r.hiding(i, j, span.Whole(model.Day)) != (tile.Set{}) {
 		return false, err
 	}
 	stored, err := r.stored(i, span)
