@@ -16,3 +16,82 @@ Each step at the gate takes constant time.
 A flood's queue is as long as its slots are many. That needs no cost of a question and no target for the wait.
 
 A rule is told from a panel by what it asks: one instant or one bucket. That is read from the address, and only while some question waits.
+
+The gate's weights at first did nothing for rules. The pool let modest users pass a user with many jobs, for ever, so the rules' jobs sat on their slots while 2,000 dashboards passed:
+in the model, 90 rules were answered and 3,311 refused. That passing is now for heavy jobs only, and ends after half a second.
+
+## Method
+
+Three nodes shared **one core**, with 4,000 machines for eight days, and all questions went to one of them. Small level questions of 2,000 users came in an open loop for 6 s from three other cores, through Go's HTTP transport
+without a limit on connections. Figures are of the second half. Answers were counted and not checked. Live writes went on beside them.
+
+The host had a load of 50 to 190 on 32 cores, and the same closed loop gave 1,100 to 2,100 answers a second from one minute to the next. So loads are multiples of 1,300 a second, and **only large differences count**.
+"Before" is faa65462, whose closed loop gave 1,000 to 1,340. "After" also has other work on the cost of a question, and gave 1,350 to 1,900. Each figure is one run.
+
+| answers a second (share of them within 250 ms) | before | after |
+|---|---|---|
+| 2 times | 878 (100%) | 1,222 (100%); 1,315 (100%) |
+| 5 times | 172 (49%) | 1,043 (100%); 1,120 (100%); **494 (0%), and a write failed** |
+| normal again after that, s | over 6 | 1; 5; over 6 |
+| 3 times, beside rules of the same token at half | 460; 3,800 of 3,892 rules fail | 1,532; none of 3,890 fails, p99 183 ms |
+| one user at 3 times, beside others at half | none of theirs fails, p99 384 ms | none fails, p99 111 ms |
+| TLS, 2 times | 953 (5%) | 1,193 (100%); 949 (100%) |
+| TLS, 3 and 4 times | 684 (5%) at 3 | 611 (1%); 870 (0%); normal after 1 and 2 s |
+| 2 times, retried at once for 10 s | not run | 647 (65%); not normal within 6 s |
+| 10 times | not measured | 590 to 960 (0%), with the generator up to 3 s late; not normal within 6 s |
+
+In the run that collapsed, the node was too slow to make 6,000 refusals a second, and so never counted as swamped. A flood's new connections now count too. Three more runs at 5 times then gave
+716 (88%), 842 (99%) and 1,328 (100%), beside closed loops of 1,470, 1,600 and 2,030. No write failed, their p99 was 1.5, 0.7 and 0.2 s, and waits were normal after 3, 1 and 1 s. The first had tipped, with 15,600 dials, and came back.
+
+`lacuna bench overload` at 5 times, with all three nodes on that core, missed its goals before and after alike (run before the last four mends): 1% of the small questions were prompt, and recovery took 8 to 11 s. Each node then believes that it has the core to itself.
+
+## The roofline
+
+A refusal through `net/http` took 75 to 100 µs here, of which the kernel's read and write are about 30. Turning a connection away unread took 48. A small answer took 550 to 900.
+If a refusal costs a share r of an answer, a load of k times leaves (1 − kr) / (1 − r) of the capacity.
+
+| | r | 5 times | 10 times |
+|---|---|---|---|
+| `net/http` | 0.11 | 50% | nothing |
+| the kernel alone | 0.035 | 85% | 67% |
+
+**So a node that replies to every small question cannot answer 90% at ten times,** and cheaper questions make that worse. It can only leave questions unread. They then wait in the client, whose transport
+gives each free connection to its oldest request, so all answers are late, and stay so until that queue has drained. Producers wait in the kernel's queue too.
+We chose prompt answers, live writes and recovery: the node replies for as long as it can, and the porch only bounds the damage beyond that.
+
+## What was tried
+
+| option | result | kept |
+|---|---|---|
+| 4,096 places for each core | The first second of a flood opens thousands of connections. At 3,000 a second: 2,516 dials, and 915 answers | no |
+| 2,048 | At 4,800 a second, the rules' p99 was 1.9 s, and the writes' 1.6 | no |
+| 1,024 | At 3,000: 724 dials, and 1,033 answers. The price is that one user's burst of over 512 for each core loses its excess | yes |
+| A constant reply, and reading only the parameters that tell a rule | The handler's share did not fall clearly: 29% to 27% | yes |
+| Slow accepting, 50 a second, TLS, at 9,000 | 958 answers, none prompt; the writes' p99 6.1 s, against 811 and 3.1 s with the porch | no |
+| The porch in the accepting goroutine | That gets a tenth of a busy core, so the kernel's queue stood, and no answer was prompt | no: a goroutine for each |
+| A pause of 4 ms in each asker's handshake, as before | With the scheduler's delays, about 60 a second came in. 757 answers (68%), against 1,469 (93%) without, but the host was a third faster then | no: 150 a second, for the flood's addresses only |
+| The porch refusing at once | Clients that dial again at once made 517,000 connections | no: after 80 ms |
+| A pause of 500 ms while the porch is full, which is slow accepting too | 840 to 860 answers, against 935 to 960. With TLS at 3 times, recovery took over 6 s in place of 1. It is in 23c11d1a | no |
+| Swamped from 3,000 or 4,000 refusals a second | The porch then sustains itself at 5 times, where plain refusals keep all answers prompt | no: 6,000 |
+| HTTP/2, offered by ALPN and otherwise untuned | 776 answers (39%) at 2 times, and 147 at 4 times, where the client opened 44,000 connections all the same | no |
+
+We guessed that a refusal at the top of the handler would cost 30 µs, that the porch would make TLS prompt, and that holding refusals would be free. Each held refusal is one more connection.
+
+## Faults at peak
+
+A small storm, with 4,000 machines on three nodes of one core and 250 level questions a second for 50 s, refused nothing through a kill, a cold start and a freeze. The p99 was 18 ms for small questions, and 29 to 44 for wide ones.
+That is one run, of which 300 answers were checked. The slowest small ones came at two times: in the two seconds after the kill (p95 40 ms, against 7 to 10), and at the freeze, for 146 ms, which is about the heartbeat's patience. The cold start did not show.
+We did not find out what the first waits for. The survivors have then to make running totals for the dead node's shards, which would fit.
+
+Six nodes on four cores, with 2,000 machines, lost a zone under 400 questions a second of the standing mix. None failed, the rules' p99 was 12 ms, and the longest stall 44. That is one run of 45 s, with 2,000 answers checked.
+
+Conflicting writes through two nodes took 0.01 s on a sound cluster, and **3.3 s** just after the third was frozen. Further pairs took up to 1.9 s straight after that, and other writes 0.02 s throughout. Each pair got one 200 and one 422.
+The first wait is the 3 s of silence that [rule 18](../docs/internals/replication.md) asks for, so a node that is killed meanwhile fails such a write. Nothing was changed.
+
+## What is left
+
+- At 5 times a node has two states, and a hiccup can tip it into the worse one, in which every question dials.
+- With TLS, clients that open connections without limit get late answers from about 3 times on, and a rule on a new connection is turned away with the dashboards.
+- A client that retries at once, without a limit on its connections, keeps a node busy for as long as its patience lasts.
+- The scheduler, the listener and the door have about 2,270 lines, where the first two had 1,580.
+- The model of the storm's wide questions ran only by a flag, took minutes, and assumed costs that no longer hold. It is deleted.

@@ -48,8 +48,21 @@ func (e *Excess) Note(host string) (swamped bool) {
 	now := time.Now()
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	*e.place(host) = now
+	return e.charge(now)
+}
+
+// NoteConnection counts a new connection of a host that is being refused, which costs at least as much as a refusal.
+// A node that such connections slow down might otherwise never refuse enough to count as swamped.
+func (e *Excess) NoteConnection() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.charge(time.Now())
+}
+
+func (e *Excess) charge(now time.Time) (swamped bool) {
 	debt := min(max(e.paidUntil.Sub(now), 0)+e.price, mostDebt)
-	e.paidUntil, *e.place(host) = now.Add(debt), now
+	e.paidUntil = now.Add(debt)
 	return debt > mostCredit
 }
 

@@ -50,6 +50,7 @@ type porch struct {
 type refusals interface {
 	HasRefused(host string) bool
 	Note(host string) (swamped bool)
+	NoteConnection()
 }
 
 type arrival struct {
@@ -86,18 +87,28 @@ func (p *porch) Close() error {
 func (p *porch) watch() {
 	for {
 		conn, err := p.Listener.Accept()
-		if err == nil && p.hasEnough() {
-			host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
-			if p.excess.HasRefused(host) {
-				p.places <- struct{}{}
-				go p.vet(conn, host)
-				continue
-			}
+		if err == nil && p.detains(conn) {
+			continue
 		}
 		if !p.pass(arrival{conn, err}) {
 			return
 		}
 	}
+}
+
+// detains tells whether a connection must be vetted, and then begins that.
+func (p *porch) detains(conn net.Conn) bool {
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	if !p.excess.HasRefused(host) {
+		return false
+	}
+	if !p.hasEnough() {
+		p.excess.NoteConnection()
+		return false
+	}
+	p.places <- struct{}{}
+	go p.vet(conn, host)
+	return true
 }
 
 // pass hands a connection to Accept, and tells whether the porch is still open.

@@ -59,6 +59,7 @@ func TestThePorchTurnsAwayOnlyDashboardsAndAskersHandshakes(t *testing.T) {
 type everyHost struct{}
 
 func (everyHost) HasRefused(string) bool { return true }
+func (everyHost) NoteConnection()        {}
 func (everyHost) Note(string) bool       { return true }
 
 func TestThePorchRepliesToAFloodAndLeavesAWriteUnread(t *testing.T) {
