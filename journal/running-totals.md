@@ -38,6 +38,8 @@ So a record lists each source's tails. One pass adds up their rows, and corrects
 
 The first version gave parts of slices records for any range. The second gave them none beyond two days.
 
+At the end, one program took turns without totals and with them (`-totals 0`). The mix took 10.9, 9.1 and 8.7 ms without, and 6.1, 6.1 and 5.7 with: **1.5 to 1.8 times less, where 2.5 was wanted.**
+
 | relayed data, 8 days, ms | tails from the timelines | tails in the record, source by source | in one pass |
 |---|---|---|---|
 | every site, a week at an offset, mean | 90 | 53 | 45 |
