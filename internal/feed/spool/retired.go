@@ -34,12 +34,14 @@ func (d *declarer) standInUntilEnd(r *respelling, end int64) {
 
 // awaitReturn deals with a spell from an end on. It is looked at again after the machine's return has been considered.
 func (d *declarer) awaitReturn(r *respelling, end int64) {
+	// A return that the archive has refused is not tried in every round.
+	hasRun := slices.ContainsFunc(r.family, func(source Source) bool { return source.Next > end })
 	switch machine := r.entry.Name; {
 	case end > d.now:
 		d.postponeSpell(r, min(time.Duration(end-d.now)*time.Millisecond, retryAfter))
 	case !d.returning[machine]:
 		d.returning[machine] = true
-	case d.tried[machine] || r.next != nil:
+	case d.tried[machine] || hasRun || r.next != nil:
 		d.postponeSpell(r, retryAfter)
 	default: // it begins anew with the machine's next reading
 		d.endSpell(r, false)
