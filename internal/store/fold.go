@@ -81,10 +81,6 @@ func (r *Reader) scan(i, j int, to scanner) error {
 		src.prefetchHead(span)
 	}
 	for column := range j - i {
-		const ahead = 4
-		if i+column+ahead < j {
-			r.sources[i+column+ahead].prefetchPacked(span)
-		}
 		r.sources[i+column].eachRun(span, func(f *model.Fact) { r.addShown(i+column, column, f, to) })
 	}
 	for k, p := range inScanOrder(r.parts[first:end]) {

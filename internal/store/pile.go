@@ -63,16 +63,16 @@ func (p *pile) merge(a, b []int32) []int32 {
 }
 
 // eachRun visits, in no order, the runs that reach into a span.
-func (p *pile) eachRun(span model.Span, visit func(*keptFact)) {
+func (p *pile) eachRun(span model.Span, visit func(*model.Fact)) {
 	for l := p.index; l != nil; l = l.older {
 		i := sort.Search(len(l.runs), func(i int) bool { return p.facts[l.runs[i]].last >= span.From })
 		for ; i < len(l.runs) && p.facts[l.runs[i]].fact.Time < span.To; i++ {
-			visit(&p.facts[l.runs[i]])
+			p.facts[l.runs[i]].show(span, visit)
 		}
 	}
 	for i := p.index.end(); i < len(p.facts); i++ {
 		if f := &p.facts[i]; f.fact.Kind == model.Run && f.fact.Time < span.To && f.last >= span.From {
-			visit(f)
+			f.show(span, visit)
 		}
 	}
 }

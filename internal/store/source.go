@@ -123,9 +123,8 @@ func (s *source) head() iter.Seq[*keptFact] {
 // eachRun visits, in no order, the head's runs that reach into a span. They may be cut to it, and their
 // values last only until visit returns.
 func (s *source) eachRun(span model.Span, visit func(*model.Fact)) {
-	show := func(k *keptFact) { k.show(span, visit) }
-	s.frozen.eachRun(span, show)
-	s.closed.eachRun(span, show)
+	s.frozen.eachRun(span, visit)
+	s.closed.eachRun(span, visit)
 	if o := &s.open; o.Len() > 0 && o.Time < span.To && o.Last() >= span.From {
 		visit(o)
 	}
@@ -138,13 +137,4 @@ func (s *source) prefetchHead(span model.Span) {
 		vector.Prefetch(o.Values[:min(o.Len(), few)])
 	}
 	vector.Prefetch(s.closed.facts[max(len(s.closed.facts)-2, 0):])
-}
-
-// prefetchPacked asks for the packed values that eachRun will show.
-func (s *source) prefetchPacked(span model.Span) {
-	s.closed.eachRun(span, func(k *keptFact) {
-		if step := k.fact.Step; step > 0 {
-			k.packed.Prefetch(int((max(span.From, k.fact.Time)-k.fact.Time)/step), int((min(span.To, k.last)-k.fact.Time)/step)+1)
-		}
-	})
 }

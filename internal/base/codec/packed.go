@@ -57,10 +57,3 @@ func (p *Packed) Unpack(dst []float64, from int) {
 	clear(dst)
 	vector.AddCodes(dst, p.codes[from*p.width:], p.width, p.scale)
 }
-
-// Prefetch asks the processor for the first of the values from i to j-1. It finds the others by itself.
-func (p *Packed) Prefetch(i, j int) {
-	const most = 512 // bytes
-	codes := p.codes[min(i*p.width, len(p.codes)):min(j*p.width, len(p.codes))]
-	vector.Prefetch(codes[:min(len(codes), most)])
-}
