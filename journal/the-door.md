@@ -20,6 +20,8 @@ A rule is told from a panel by what it asks: one instant or one bucket. That is 
 The gate's weights at first did nothing for rules. The pool let modest users pass a user with many jobs, for ever, so the rules' jobs sat on their slots while 2,000 dashboards passed:
 in the model, 90 rules were answered and 3,311 refused. That passing is now for heavy jobs only, and ends after half a second.
 
+A full queue was at first told by its length. That was borderline, so in 13 of 30 runs of the model the dashboards were blamed before a greedy user of rules, who then kept its weight. A refusal now tells it, and none of 60 runs failed.
+
 ## Method
 
 Three nodes shared **one core**, with 4,000 machines for eight days, and all questions went to one of them. Small level questions of 2,000 users came in an open loop for 6 s from three other cores, through Go's HTTP transport

@@ -21,6 +21,8 @@ type demand struct {
 	surplus int
 	// growing counts the reviews in a row that have found a surplus.
 	growing int
+	// full says that a request outside any flood has found no place, since the last review.
+	full bool
 }
 
 // flood is the state of a party that asks for more than it can get. Its queue is short, and its excess is refused at once.
@@ -49,13 +51,16 @@ func (g *gate) hasPlace(user *party) bool {
 	return true
 }
 
-func (g *gate) noteRefusal(user *party) {
+// noteRefusal counts a refusal, and tells whether it is of a flood.
+func (g *gate) noteRefusal(user *party) (ofFlood bool) {
 	g.refused++
 	for p := user; p != nil; p = p.parent {
 		if p.flood != nil {
 			p.flood.refused++
+			ofFlood = true
 		}
 	}
+	return ofFlood
 }
 
 // isCrowded tells whether dashboards have a flood that is not one user's.
@@ -76,8 +81,8 @@ func (g *gate) findFloods(now time.Time, arriving int) {
 		if d.surplus+arriving <= 0 || l.waiting == 0 {
 			d.growing = 0
 		}
-		d.surplus = 0
-		full := l.waiting >= g.places-g.waiting()
+		full := d.full
+		d.surplus, d.full = 0, false
 		if d.growing >= reviewsInARow && (full || float64(l.waiting+arriving-burst) > d.letIn.at(now)) {
 			g.beginFlood(l.blame())
 		}

@@ -82,7 +82,9 @@ func (g *gate) screen(inLane int, user string) *claim {
 	if g.hasSlot(l, u) || g.hasPlace(u) {
 		return &claim{gate: g, lane: l, user: u}
 	}
-	g.noteRefusal(u)
+	if !g.noteRefusal(u) {
+		l.demand.full = true
+	}
 	l.demand.surplus++
 	return nil
 }
