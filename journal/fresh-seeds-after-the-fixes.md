@@ -61,4 +61,4 @@ We began 1,200 at ce7dd425 with the [mend of a short target's sum](bugs/lost-spo
 
 Seeds seldom put several changes of a relay within a minute. About 900 short random lists that mixed only those, with lost samples and spools, gave eight wrong answers or bounds; a seed in 865 gave one.
 Two of the eight are the listed case of a job whose samples are all lost. In one, an operator retired a stream whose relay had no link. The other five led to mends.
-One more list ends with 3 readings in a tail where there were 2 before a restore, and is not traced: `start r1`, `wait 25s`, `exporter e1 node down`, `series r1 both`, `wait 12s`, `series r1 queue`, `wait 7s`, `flag-label r1 z`.
+One more list ends with 3 readings in a tail where there were 2 before a restore, which [was a double count](bugs/hold-outlasts-a-short-term.md): `start r1`, `wait 25s`, `exporter e1 node down`, `series r1 both`, `wait 12s`, `series r1 queue`, `wait 7s`, `flag-label r1 z`.

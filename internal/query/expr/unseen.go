@@ -240,13 +240,16 @@ func (e *evaluation) guests(heads vector) ([][]int, error) {
 		}
 	}
 	met, err := e.meeting(heads, hidden, everyLabel.set())
+	if err != nil {
+		return nil, err
+	}
 	for i := range met {
 		for k, j := range met[i] {
 			met[i][k] = places[j]
 		}
 		met[i] = slices.DeleteFunc(met[i], func(j int) bool { return j == i })
 	}
-	return met, err
+	return met, nil
 }
 
 // gathering is the groups of a vector. Each has its own series first, and then the unseen ones that may belong to it.
