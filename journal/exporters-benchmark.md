@@ -57,3 +57,37 @@ Loading took 198 ns of processor time a sample for three copies, against 444 for
 | an hour of a real exporter, played by 50 machines, in that trial | 1.03 | 1.22, and 0.65 of index | |
 
 So the two are about level, and which is ahead depends on the generator. The manual's 1.89 against 1.13 was for scrapes of eight series, which bear much of a six-byte digest.
+
+## After the changes
+
+This is cd0214dc on the same data and cores, in three runs of each set. It has [sliding windows](sliding-windows.md), the evaluation on the replicas, the cache of steps and the quicker look-ups.
+The host was shared: its load fell from 500 in the first run to 56 in the last. No question was refused. The first run of each set was checked, and its 11 million figures agreed with the engine.
+
+| times as fast | for tuning, plain | at `/observed` | held out, plain | at `/observed` |
+|---|---|---|---|---|
+| machine 1h fresh | 1.69, 0.91, 0.95 | 1.60, 0.96, 1.01 | 1.56, 0.87, 0.97 | 1.45, 1.00, 1.13 |
+| machine 24h fresh | 1.02, 0.66, 0.88 | 0.97, 0.74, 0.92 | 1.13, 0.92, 1.05 | 1.10, 0.94, 1.08 |
+| site 1h fresh | 1.15, 1.13, 1.03 | 1.43, 1.31, 1.22 | 0.77, 0.83, 0.71 | 1.00, 1.09, 0.96 |
+| site 24h fresh | 1.33, 1.16, 1.30 | 1.42, 1.28, 1.38 | 0.93, 1.05, 0.91 | 1.05, 1.16, 1.03 |
+| all 1h fresh | 1.59, 1.62, 1.68 | 1.77, 1.90, 1.95 | 1.31, 1.08, 1.03 | 1.47, 1.33, 1.18 |
+| all 24h fresh | 1.75, 1.73, 1.71 | 2.17, 2.18, 2.02 | 1.10, 1.08, 1.10 | 1.43, 1.37, 1.42 |
+| machine 1h sliding | 0.91, 0.89, 0.73 | 0.96, 0.84, 0.79 | 0.88, 0.80, 0.94 | 1.02, 0.74, 1.00 |
+| machine 24h sliding | 0.84, 0.81, 0.89 | 0.82, 0.90, 0.88 | 0.81, 0.79, 0.89 | 0.82, 0.85, 0.94 |
+| site 1h sliding | 1.21, 1.22, 1.13 | 1.30, 1.24, 1.19 | 0.72, 0.76, 0.94 | 0.75, 0.84, 1.02 |
+| site 24h sliding | 2.29, 1.75, 1.94 | 2.54, 1.90, 2.20 | 1.18, 1.10, 1.06 | 1.37, 1.31, 1.29 |
+| all 1h sliding | 1.84, 1.75, 1.87 | 1.98, 1.93, 1.86 | 1.37, 1.28, 1.32 | 1.59, 1.32, 1.49 |
+| all 24h sliding | 2.76, 2.65, 2.75 | 3.14, 3.07, 3.30 | 1.62, 1.65, 1.55 | 2.01, 2.03, 2.04 |
+| rules | 1.45, 1.16, 1.12 | 1.56, 1.18, 1.19 | 1.30, 1.00, 1.10 | 1.39, 1.00, 1.18 |
+| look-ups | 0.64, 0.45, 0.39 |  | 0.54, 0.57, 0.66 |  |
+| site and all, fresh | 1.43, 1.38, 1.40 | 1.67, 1.62, 1.61 | 1.01, 1.00, 0.92 | 1.22, 1.23, 1.13 |
+| site and all, fresh, by processor time | 1.56, 1.44, 1.66 | 1.78, 1.70, 1.91 | 1.09, 1.14, 1.09 | 1.32, 1.42, 1.38 |
+| site and all, sliding | 1.94, 1.77, 1.83 | 2.13, 1.94, 2.00 | 1.17, 1.15, 1.19 | 1.35, 1.31, 1.41 |
+| site and all, sliding, by processor time | 1.91, 1.71, 2.05 | 2.07, 1.84, 2.23 | 1.15, 1.20, 1.19 | 1.33, 1.39, 1.41 |
+| the worst single question, at either address | 0.2, 0.098, 0.16 |  | 0.087, 0.17, 0.15 |  |
+
+**Most of the targets are missed.** In the worst run, only these hold: the sliding panels of the set for tuning, and one machine's fresh dashboard and the look-ups of the held-out set.
+
+The two sets began level, at 0.54 and 0.53, and now stand at 1.4 and 1.0. So the panels that were tuned on gained 2.6 times and the others 1.8, and the second figure is the one to believe.
+The worst held-out panels are `bottomk` of a quotient, `stddev_over_time`, and `stddev`. They were not profiled. Once they are, the held-out set must be replaced.
+
+A site's hour takes about 1.5 cores in Lacuna and 2.3 in the peer, so its ratio of waits is lower than that of processor times. Small questions are hardly spread over the cores.
