@@ -10,7 +10,9 @@ type Names struct {
 
 // Only returns the set of some names.
 func Only(names ...string) Names {
-	return Names{Listed: slices.Compact(slices.Sorted(slices.Values(names)))}
+	listed := append([]string(nil), names...)
+	slices.Sort(listed)
+	return Names{Listed: slices.Compact(listed)}
 }
 
 // Has tells whether a name is in the set.
@@ -27,6 +29,9 @@ func (n Names) Others() Names { return Names{n.Listed, !n.AllBut} }
 
 // And returns the names that are in both sets.
 func (n Names) And(o Names) Names {
+	if n.IsEmpty() || o.IsEmpty() { // as the open labels of every stored series are
+		return Names{}
+	}
 	both := Only(slices.Concat(n.Listed, o.Listed)...)
 	both.AllBut = n.AllBut && o.AllBut
 	both.Listed = slices.DeleteFunc(both.Listed, func(name string) bool { return (n.Has(name) && o.Has(name)) == both.AllBut })
@@ -34,7 +39,17 @@ func (n Names) And(o Names) Names {
 }
 
 // Or returns the names that are in either set.
-func (n Names) Or(o Names) Names { return n.Others().And(o.Others()).Others() }
+func (n Names) Or(o Names) Names {
+	if n.IsEmpty() && o.IsEmpty() {
+		return Names{}
+	}
+	return n.Others().And(o.Others()).Others()
+}
 
 // Without returns the set less some names.
-func (n Names) Without(names ...string) Names { return n.And(Only(names...).Others()) }
+func (n Names) Without(names ...string) Names {
+	if n.IsEmpty() {
+		return Names{}
+	}
+	return n.And(Only(names...).Others())
+}
