@@ -160,6 +160,9 @@ func (j *joiner) headOf(many *Series, partners []*Series) Series {
 			return s.open().Has(name) || s.Labels.Get(name) != partners[0].Labels.Get(name)
 		})
 	})
-	shared := labels.NewBuilder(partners[0].Labels).Del(doubted...).Labels()
+	shared := partners[0].Labels
+	if len(doubted) > 0 {
+		shared = labels.NewBuilder(shared).Del(doubted...).Labels()
+	}
 	return Series{Labels: j.labels(j.builder, many.Labels, shared), unseen: opening(open.Without(j.Include...).Or(points.Only(doubted...)), nil)}
 }

@@ -199,16 +199,35 @@ func (g grouping) labels(set labels.Labels) labels.Labels {
 func (g grouping) split(v vector) (groups []vector, index map[string]int) {
 	index = map[string]int{}
 	var key []byte
-	for _, s := range v {
+	groupOf, sizes := make([]int, len(v)), make([]int, 0, len(v))
+	for k, s := range v {
 		key = g.keyOf(key, s)
 		i, found := index[string(key)]
 		if !found {
-			i, groups = len(groups), append(groups, nil)
+			i, sizes = len(sizes), append(sizes, 0)
 			index[string(key)] = i
 		}
-		groups[i] = append(groups[i], s)
+		groupOf[k] = i
+		sizes[i]++
+	}
+	groups, room := make([]vector, len(sizes)), make(vector, len(v))
+	for i, size := range sizes {
+		groups[i], room = room[:0:size], room[size:]
+	}
+	for k, i := range groupOf {
+		groups[i] = append(groups[i], v[k])
 	}
 	return groups, index
+}
+
+// mayRepeatLabels tells whether two series may have the same labels.
+func (v vector) mayRepeatLabels() bool {
+	hashes := make([]uint64, len(v))
+	for i := range v {
+		hashes[i] = v[i].Labels.Hash()
+	}
+	slices.Sort(hashes)
+	return len(slices.Compact(hashes)) < len(v)
 }
 
 // everyLabel tells all series apart.
@@ -217,6 +236,9 @@ var everyLabel = grouping{without: true}
 // merged joins the series that have come to have the same labels. As in Prometheus, it is an error if two have a
 // point at one instant. If they only possibly do, the bounds are for the cases without that error.
 func (v vector) merged() (vector, error) {
+	if !v.mayRepeatLabels() {
+		return v, nil
+	}
 	groups, _ := everyLabel.split(v)
 	v = v[:len(groups)]
 	for i, group := range groups {
