@@ -83,8 +83,6 @@ func (t *Team) NewJob(q *Question, tasks []Task) *Job {
 	return j
 }
 
-func (j *Job) spend(work time.Duration) error { return j.team.Spend(work) }
-
 // chains returns the indexes of the sources that may give the same series one after another: the terms of a stream that have
 // the same labels, or those of a target at one site, with its additions and uncounted tails. Each chain is in time order.
 func chains(sources []catalog.Source, metricName func(uint32) string) [][]int {

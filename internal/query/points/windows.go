@@ -225,13 +225,7 @@ func (w *Worker) call(step int) bounds.Point {
 // windowCost is the rough processor time for a function of a window, beside that for its samples.
 const windowCost = 100 * time.Nanosecond
 
-// spendOn notes the work on a window. The job hears of it a millisecond at a time.
+// spendOn notes the work on a window.
 func (w *Worker) spendOn(window *bounds.Window) error {
-	w.unspent += windowCost + time.Duration(len(window.Samples)+8*len(window.Doubts))*sampleCost
-	if w.unspent < time.Millisecond {
-		return nil
-	}
-	work := w.unspent
-	w.unspent = 0
-	return cmp.Or(w.ctx.Err(), w.spend(work))
+	return w.spend(windowCost + time.Duration(len(window.Samples)+8*len(window.Doubts))*sampleCost)
 }

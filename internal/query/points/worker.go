@@ -71,7 +71,7 @@ func (w *Worker) Run(ctx context.Context, out []byte, j *Job, in Input) ([]byte,
 	if in.Sources[0].Target != nil {
 		add = w.addTargets
 	}
-	err := add()
+	err := cmp.Or(add(), w.spendAll())
 	w.windows.sweep.Flush()
 	if err != nil {
 		return nil, err
@@ -101,6 +101,21 @@ func (w *Worker) pay(paid *int64, bytes int64) error {
 		*paid += more
 	}
 	return err
+}
+
+// spend notes work that is about to be done. The team hears of it a millisecond at a time, since all cores share its count.
+func (w *Worker) spend(work time.Duration) error {
+	w.unspent += work
+	if w.unspent < time.Millisecond {
+		return nil
+	}
+	return w.spendAll()
+}
+
+func (w *Worker) spendAll() error {
+	work := w.unspent
+	w.unspent = 0
+	return cmp.Or(w.ctx.Err(), w.team.Spend(work))
 }
 
 // sampleBytes is for a sample in all the forms that a worker has of it.

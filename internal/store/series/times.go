@@ -132,8 +132,15 @@ func (k *clock) within(span model.Span) (in Stretch) {
 
 // hours cuts the scrapes at each full hour, in the memory of dst. It sets how many lie before each hour of the day.
 func (k *clock) hours(dst []Stretch, before *[25]int) []Stretch {
-	before[0], before[24] = 0, k.scrapes
-	k.places(before[1:24], k.midnight()+model.Hour, model.Hour)
+	last := &k.evens[len(k.evens)-1]
+	hourOf := func(time int64) int { return int(min(max((time-k.midnight())/model.Hour, 0), 23)) }
+	from := hourOf(k.evens[0].origin-k.early) + 1
+	to := max(hourOf(last.origin+int64(k.scrapes-1)*k.step+k.late)+1, from)
+	clear(before[:from])
+	k.places(before[from:to], k.midnight()+int64(from)*model.Hour, model.Hour)
+	for i := to; i < len(before); i++ {
+		before[i] = k.scrapes
+	}
 	dst = dst[:0]
 	for i := range 24 {
 		before[i+1] = max(before[i+1], before[i]) // whatever the bytes say
