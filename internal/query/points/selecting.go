@@ -16,13 +16,19 @@ type judged struct {
 	// tests are the matchers on the other labels.
 	tests    catalog.Matchers
 	verdicts []verdict // by the numbers of the series
-	// kept has the labels that keys keep of each plain series, which has its name among them.
-	kept []catalog.Label
+	// kept has the text that each plain series adds to a key, and runs says how that is cut.
+	kept []byte
+	runs []keyRun
+}
+
+// keyRun is some labels of a series that no fixed label comes between. They are kept[from:to], and follow so many fixed ones.
+type keyRun struct {
+	from, to, follows int32
 }
 
 type verdict struct {
 	known, plain, passes bool
-	// The series' labels are kept[from:to], once labelled is set.
+	// The series' labels are runs[from:to], once labelled is set.
 	labelled bool
 	from, to int32
 	// listedFor is one more than the source for which a list has last taken the series.
@@ -30,8 +36,7 @@ type verdict struct {
 }
 
 func (j *judged) forget() {
-	clear(j.kept)
-	j.fixed, j.verdicts, j.kept = nil, j.verdicts[:0], j.kept[:0]
+	j.fixed, j.verdicts, j.kept, j.runs = nil, j.verdicts[:0], j.kept[:0], j.runs[:0]
 }
 
 // turnTo prepares for a target with some fixed labels.
@@ -75,8 +80,8 @@ func (j *judged) isFirstListing(name int32, source int) bool {
 	return isFirst
 }
 
-// mostKept is how many labels a term remembers.
-const mostKept = 1 << 15
+// mostKept is how many bytes of labels a term remembers.
+const mostKept = 1 << 19
 
 // setKeyOf sets the worker's key to that of a term's series, in the target in hand. It need not set the worker's labels.
 func (w *Worker) setKeyOf(t *term, name int32) {
@@ -86,21 +91,36 @@ func (w *Worker) setKeyOf(t *term, name int32) {
 		return
 	}
 	if !v.labelled {
-		v.labelled, v.from = true, int32(len(t.kept))
-		t.kept = append(t.kept, w.keptOf(t.Series(name))...)
-		v.to = int32(len(t.kept))
+		v.labelled, v.from = true, int32(len(t.runs))
+		t.keep(w.keptOf(t.Series(name)))
+		v.to = int32(len(t.runs))
 	}
-	key, fixed := w.key[:0], w.targets.fixedKept
-	for _, l := range t.kept[v.from:v.to] {
-		for ; len(fixed) > 0 && fixed[0].Name < l.Name; fixed = fixed[1:] {
-			key = appendLabel(key, fixed[0])
+	w.joinKey(t.kept, t.runs[v.from:v.to])
+}
+
+// joinKey sets the worker's key from the runs of a series and the fixed labels of the target in hand.
+func (w *Worker) joinKey(kept []byte, runs []keyRun) {
+	key, fixed, done := w.key[:0], w.targets.fixedKept, int32(0)
+	for _, run := range runs {
+		next := w.targets.fixedCuts[run.follows]
+		key, done = append(append(key, fixed[done:next]...), kept[run.from:run.to]...), next
+	}
+	w.key = append(key, fixed[done:]...)
+}
+
+// keep adds the runs of a series' sorted labels.
+func (j *judged) keep(own []catalog.Label) {
+	var follows int32
+	for i, l := range own {
+		for int(follows) < len(j.fixed) && j.fixed[follows].Name < l.Name {
+			follows++
 		}
-		key = appendLabel(key, l)
+		if i == 0 || j.runs[len(j.runs)-1].follows != follows {
+			j.runs = append(j.runs, keyRun{from: int32(len(j.kept)), follows: follows})
+		}
+		j.kept = appendLabel(j.kept, l)
+		j.runs[len(j.runs)-1].to = int32(len(j.kept))
 	}
-	for _, l := range fixed {
-		key = appendLabel(key, l)
-	}
-	w.key = key
 }
 
 // keptOf returns the labels that keys keep of a plain series, in the memory of the worker's labels.

@@ -24,8 +24,9 @@ type targetWork struct {
 	// fixed has the labels that all series of one source have.
 	fixed   []catalog.Label
 	fixedOf *catalog.Source
-	// fixedKept has the fixed labels that keys keep.
-	fixedKept []catalog.Label
+	// fixedKept has the text that the fixed labels add to a key, and fixedCuts its length before each of them, and after all.
+	fixedKept []byte
+	fixedCuts []int32
 	// repeats tells that a series of the metric in hand has one of them too.
 	repeats bool
 	// failures has the failed time of each source of the target in hand, by its index.
@@ -91,9 +92,17 @@ func prefetchLabels(targets []catalog.Source) {
 
 // fix takes the fixed labels of a source in hand.
 func (w *Worker) fix(source int) {
-	if s := &w.Sources[source]; s != w.targets.fixedOf {
-		w.targets.fixed, w.targets.fixedOf = s.FixedIn(w.targets.fixed), s
-		w.targets.fixedKept = slices.DeleteFunc(append(w.targets.fixedKept[:0], w.targets.fixed...), w.isDropped)
+	s, t := &w.Sources[source], &w.targets
+	if s == t.fixedOf {
+		return
+	}
+	t.fixed, t.fixedOf = s.FixedIn(t.fixed), s
+	t.fixedKept, t.fixedCuts = t.fixedKept[:0], append(t.fixedCuts[:0], 0)
+	for _, l := range t.fixed {
+		if !w.isDropped(l) {
+			t.fixedKept = appendLabel(t.fixedKept, l)
+		}
+		t.fixedCuts = append(t.fixedCuts, int32(len(t.fixedKept)))
 	}
 }
 
