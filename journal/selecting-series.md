@@ -47,6 +47,25 @@ So merging the kernels could gain a fifth at most, of what is under a tenth of a
 
 At 2,000 machines, a cheap rule or look-up waits for memory: a target's labels lie behind three pointers. Fetching those of a task together gained 3 to 11%, and sorting a few labels without a binary search about 5% more.
 
+## Rules at 500 machines
+
+These are for 500 machines and two hours. A rule has one step, so its time goes to what is done once for each series, and no function has over 5% of it by itself.
+
+| change | rules |
+|---|---|
+| before | 15.2 to 15.5 |
+| Sets of names make no lists where one is empty. A join made several for each stored series | 14.8 to 15.2 |
+| Series whose labels all differ in their hashes are not grouped to be merged, groups share one allocation, and a join copies no partner's labels | **13.8 to 14.2** |
+| A worker tells its team of work a millisecond at a time, and only the hours that have scrapes are searched for | 13.5 to 14.0 |
+
+Joining a key from texts that are made once gave about 2% more (12.5 to 12.9, then 12.3 to 12.4), which is close to the noise.
+All together, in a run of their own, rules went from 14.3 to 14.9 down to 12.5 to 12.7, and a site's panels for an hour from 18.4 to 19.0 down to 17.9 to 18.2. Rules with joins gained 18 to 27%. Look-ups gained nothing.
+
+Two changes showed no gain, though a profile had promised 3 to 6% for each, and were left out: trying the decimal places of the series before, and keeping the first and last members of a file's bands side by side.
+
+For a metric that no target has, opening the targets' times is 15% of the profile, and all the work on targets 35%. The rest is HTTP, the plan, the barrier, the messages and the unseen rows of real holes.
+So passing over targets without holes could not even halve that case, and it was not built.
+
 ## Look-ups
 
 A band has the names of a metric's series once for all its members, and most of them would add nothing to a list that others have begun. So a sieve asks of each name whether it could add a row, and only then is a target listed.
