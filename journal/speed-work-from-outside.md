@@ -61,3 +61,9 @@ That is the listed case of a machine whose metrics change without a link, and it
 
 `TestASpoolDeclaresNothingInAnotherArchiveUntilItIsTold` expected a machine to start at its first reading. The first guess was a race with the restore, but producers are welcome only once that has finished.
 An agent starts its machine earlier if the archive's clock seems a period behind, and the test's period is 250 ms. Delaying `/v1/time` by 400 ms moved the start in all four agents. The test now compares the restored start with the backup's.
+
+## A seed that asked too much
+
+Seed 271 began to fail on one schedule of eight, with bounds that moved outwards. A relay with two senders had lost its spool, and the new one first got the other sender's copy of a stored sample.
+It retracted that slot, as [the manual says](../docs/reference/relay.md), and short lists that do the same pass. But here it did so 4 s after the healing, when the world no longer allows for corrections.
+The world now allows for one in the 30 s around such a loss, and only with a new inventory. It still holds those cells against the truth, and demands an excuse for the hole.

@@ -238,6 +238,9 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 			f.must(os.CopyFS(p.spool, os.DirFS(copied)))
 		}
 		p.spoolMade, p.replaced, f.correcting = now(), true, true
+		if len(p.senders) > 1 {
+			f.twinSeams = append(f.twinSeams, model.Span{From: now() - step, To: now() + 2*step})
+		}
 		p.loseMarkers(copied != "")
 		for _, m := range p.machines {
 			m.excuse(vague, "a new epoch begins", model.Span{From: p.handedOver(), To: p.handedOver() + step})

@@ -328,7 +328,8 @@ func (c cell) holdAgainst(truth figure, near func(a, b float64) bool) error {
 func (f *federation) checkProgress(key cellKey, c cell) error {
 	was, asked := f.cells[key]
 	f.cells[key] = c
-	if !asked || f.correcting && was.inventory != c.inventory {
+	isAtSeam := slices.ContainsFunc(f.twinSeams, func(seam model.Span) bool { return !seam.Intersect(key.bucket).Empty() })
+	if !asked || (f.correcting || isAtSeam) && was.inventory != c.inventory {
 		return nil
 	}
 	if c.stored < was.stored || c.missing > was.missing || c.inTail > was.inTail {

@@ -85,6 +85,9 @@ type federation struct {
 	answered map[string]answered
 	// correcting is set while producers may correct the past by themselves, as a new one does that had no link.
 	correcting bool
+	// twinSeams has the time around each replacement of a spool that has two senders. The new spool retracts a slot there if the
+	// other sender's copy comes first, and may learn that only after the healing.
+	twinSeams []model.Span
 	// checked counts the cells that were held against the truth.
 	checked int
 	// postponed has the broken promises past which the run can go on. They all fail it at the end, so that none hides another.
