@@ -81,7 +81,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | What if a node is slow, but not dead? | [a sick node](sick-node.md) | |
 | How long does a fault hold users up? | [its slowest moments](slowest-moments.md) | [catching up](catching-up.md) |
 | How do nodes join and leave? | [moving replicas](membership.md) | [a move beside a lost disk](moves-beside-a-loss.md) |
-| How far does a cluster grow? | [cells, and 96 nodes](growth.md) | [level homes](level-homes.md); [unequal disks](unequal-disks.md); [what stopped scaling at first](scaling.md) |
+| How far does a cluster grow? | [cells, and 96 nodes](growth.md) | [level homes](level-homes.md); [unequal disks](unequal-disks.md); [400,000 machines, and pages](large-cases.md); [what stopped scaling at first](scaling.md) |
 
 ## Backups and restores
 
@@ -117,7 +117,7 @@ An `over` question reduces each source over time, and then combines the sources.
 | question | start with | then |
 |---|---|---|
 | How is an `over` question scanned? | [where the bytes lie](in-place.md) | [cells by the batch](cells-by-the-batch.md); [without AVX-512](over-without-avx-512.md); [fusing its steps](sweeps-and-buckets.md). Earlier: [summaries](summaries.md); [side by side](scanning.md); [sweeping tiles](sweep.md) |
-| How is a level worked out? | [running totals](running-totals.md) | [from the files' totals](levels-from-files.md); [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md). Earlier: [cached totals](totals.md); [their cost](level-mix.md) |
+| How is a level worked out? | [running totals](running-totals.md) | [at full size](totals-at-full-size.md); [tried from outside](speed-work-from-outside.md); [the standing mix](standing-mix.md); [from the files' totals](levels-from-files.md); [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md). Earlier: [cached totals](totals.md); [their cost](level-mix.md) |
 | What can a scan leave out? | [visits to holes](regular-sources.md) | [sources that have ended](ended-sources.md) |
 | What do relays and terms cost an `over` question? | [only seams and tails leave the vector path](over-for-relays-and-terms.md) | |
 | Where does PromQL run? | [on the replicas](expressions-on-replicas.md) | [windows that slide](sliding-windows.md); [ranges that slide](sliding-ranges.md); [selecting and decoding series](selecting-series.md); [finding a series' own site or machine](own-label-search.md) |

@@ -67,3 +67,5 @@ An agent starts its machine earlier if the archive's clock seems a period behind
 Seed 271 began to fail on one schedule of eight, with bounds that moved outwards. A relay with two senders had lost its spool, and the new one first got the other sender's copy of a stored sample.
 It retracted that slot, as [the manual says](../docs/reference/relay.md), and short lists that do the same pass. But here it did so 4 s after the healing, when the world no longer allows for corrections.
 The world now allows for one in the 30 s around such a loss, and only with a new inventory. It still holds those cells against the truth, and demands an excuse for the hole.
+
+A second reader agrees with both changes, by reading. The seam's excuse needs a new inventory and lasts 30 s, and the start is still compared exactly wherever a backup has one.

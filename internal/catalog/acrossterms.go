@@ -7,16 +7,30 @@ import "github.com/lacuna-archive/lacuna/wire"
 
 // eachHandoverAcross visits the sources, by their term and index, that count beyond the start of such a successor.
 func (e *entry) eachHandoverAcross(terms []*Machine, visit func(at, i int, next *Stream)) {
+	// Only a target can succeed a stream, and only a stream a target. Machines have few targets, and most have none.
+	targets, hasTarget := make([][]*Stream, len(terms)), false
 	for at := range terms {
+		for i := range terms[at].Streams {
+			if terms[at].Streams[i].Target != nil {
+				targets[at], hasTarget = append(targets[at], &terms[at].Streams[i]), true
+			}
+		}
+	}
+	for at := 0; hasTarget && at < len(terms); at++ {
 		for i := range terms[at].Streams {
 			s := &terms[at].Streams[i]
 			mayOutlast := at+2 < len(terms) && s.counts().To > min(s.End, terms[at+1].Since)
 			for later := at + 2; mayOutlast && later < len(terms) && (s.Ended || terms[later-1].Since < s.HeldTo()); later++ {
-				for k := range terms[later].Streams {
-					next := &terms[later].Streams[k]
+				try := func(next *Stream) {
 					if s.Start <= next.Start && next.Start < s.HeldTo() && e.takesOver(next, s) {
 						visit(at, i, next)
 					}
+				}
+				for k := 0; s.Target == nil && k < len(targets[later]); k++ {
+					try(targets[later][k])
+				}
+				for k := 0; s.Target != nil && k < len(terms[later].Streams); k++ {
+					try(&terms[later].Streams[k])
 				}
 			}
 		}

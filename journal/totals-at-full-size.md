@@ -1,0 +1,45 @@
+# Running totals at full size
+
+**The question.** [Running totals](running-totals.md) were tuned on archives that fit in memory. Do they carry the storm with 26 billion readings, where each node has 8 GiB for itself and 14 GB of files?
+
+**Not yet.** A level question costs 1.4 to 1.6 times less than at 448d370c, where 2.5 is needed. The storm held at 560 questions a second, and failed at 700 and 900. No answer was wrong.
+
+Three nodes of four cores held 20,000 machines for 90 days, on an AMD EPYC with 32 cores that ran nothing else. Both programs were guided builds, and took turns at `bench full --mix levels --steps costs`, with the same questions in each pair.
+Only the new one also went through the storm. The host had other tenants: "waited" is how long the machine's processors waited for the host's.
+
+## Derived at a start (cd0214dc)
+
+| processor ms | 448d370c | cd0214dc |
+|---|---|---|
+| **the mix** | 14.9; 14.1; 13.5 | 10.8; 8.9; 8.5 |
+| small | 2.81; 1.85; 1.34 | 1.95; 1.17; 0.97 |
+| a site's week | 4.7; 5.1; 3.0 | 5.3; 4.0; 2.6 |
+| every site's week, on the hour | 56; 59; 45 | 50; 26; 22 |
+| the same at an offset | 61; 61; 49 | 48; 33; 26 |
+| by labels | 60; 45; 35 | 80; 42; 47 |
+| 90 days | 246; 154; 122 | 162; 113; 54 |
+| the first questions over later ones, with the file cache | 1.3; 1.1; 1.4 | 4.1; 3.3; 2.9 |
+| the same without | 2.2; 2.8; 2.6 | 2.1; 3.0; 2.9 |
+| waited, s | 119; 114; 8 | 509; 42; 1 |
+
+| the storm, in the same three runs | 900 a second | 700 | 560 |
+|---|---|---|---|
+| requests that failed, all of them wide | 4,015 | 543 | 0 |
+| cores in use, of 8 to 12 | 9.0 | 7.4 | 5.5 |
+| p99 of a small question, ms | 1,270 | 168 | 51 |
+| of a live write | 593 | 235 | 81 |
+| a node's own memory, GiB | 2.53 | 2.44 | 2.39 |
+| waited, s | 509 | 42 | 1 |
+
+## Derived by the questions (14840326)
+
+The mix took 14.1 and 8.8 ms, against 15.2, 16.2 and 14.3. The storm failed 4,239 requests at 900 a second, and 14,554 at 1,400. The processors waited 105 and 135 s. In a third run, at 1,400, so many questions waited that the benchmark ran out of descriptors. It now counts such questions as failed.
+
+## What the figures say
+
+- **Questions by labels are now 40% of the mix, and gained nothing.** They read tiles, mostly from the disk. The totals take 0.8 GiB that was file cache, which may be why they were dearer in two of three runs. They come first.
+- A week of all sites takes 22 ms where it takes 13 in memory, without HTTP. We did not profile at this size.
+- A question in the storm costs about 10 ms. So two nodes bear 700 to 800 a second at best, and a returning node derives beside that.
+- Small questions waited longer at 560 than [448d370c's did](headline-at-last.md) on another host. Deriving in the background is the suspect, and is not shown to be the cause.
+
+**The wrong guess** was that gains in a file system in memory would carry over. There, reading tiles costs no disk, and memory costs no cache.
