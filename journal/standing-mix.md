@@ -46,3 +46,17 @@ The last gain is within the noise at the few dozen voids of a run. It should gro
 
 In a profile of that later stretch, `over` scans have 12.5%, running totals 9.6%, allocation 9.8% and Go's scheduler 8.7%. Patching totals after late readings is 3.8% of all. No function of ours has 2% by itself.
 Scans that cost nothing would leave about 1.8 times less than 448d370c. So the target needs fewer allocations, wakes and messages for each question, not a quicker scan.
+
+## At full size
+
+Six nodes of four cores held 40,000 machines for eight days, and were asked 2,000 questions a second. Guided builds took turns on a machine that ran nothing else, with the same questions in each pair. Nothing failed, and no answer was wrong.
+
+| | 448d370c | 71653328 |
+|---|---|---|
+| processor ms a question | 5.83; 4.70; 5.08 | 3.68; 3.38; 3.54 |
+| p99 of a rule, ms | 108; 15; 19 | 14; 11; 12 |
+| of a panel | 144; 38; 44 | 29; 25; 24 |
+| of all sites' week | 549; 163; 248 | 108; 108; 98 |
+| how long the processors waited for the host, s | 347; 10; 10 | 58; 20; 18 |
+
+That is 1.4 times less processor time, where 2.5 is needed. The first pair's 1.6 comes from a crowded host. The waits meet their goals, as did those of 448d370c on a quiet host.
