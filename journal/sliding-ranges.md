@@ -41,7 +41,7 @@ Sums of the 32 panels' waits in ms, for 120 machines, against the same panels on
 | all sites, 1 h | 526, 523 | 178, 231 | 1,546, 1,868 |
 | all sites, 24 h | 1,608, 1,641 | 266, 220 | 1,612, 1,523 |
 
-What is left is two round trips, opening every series for the newest block, and the text of the answer. These runs had no live writes and no change of the inventory. A change to one machine of a selected slice has the whole range evaluated again,
+What was left is two round trips, opening every series for the newest block, and the text of the answer. These runs had no live writes and no change of the inventory. A change to one machine of a selected slice has the whole range evaluated again,
 so panels of all sites gain nothing where declarations come more often than refreshes. A digest of each source's declaration, by block, would mend that.
 
 ## Checks
@@ -51,4 +51,4 @@ It also fails without both the slices and the corrections, but not without the s
 The seeded world keeps steps too, and holds them against the truth, but does not compare them with a fresh answer.
 
 Putting ranges together showed two places where a step had depended on the range around it: [the first slot after a void](bugs/first-slot-depends-on-the-range.md), and a lookback that took its limits from all the terms in the range.
-One fault was the cache's own: [a kept count of missing scrapes](bugs/kept-count-of-missing-scrapes.md).
+Two faults were the cache's own: [a kept count of missing scrapes](bugs/kept-count-of-missing-scrapes.md), and [two states in one range](bugs/kept-steps-and-new-ones-showed-two-states.md). The second has added a round trip since the gains above were measured.

@@ -33,8 +33,19 @@ func NewPair(t *testing.T) *Pair {
 func (p *Pair) Current() *inventory.Snapshot { return p.testNode.Current().Counted() }
 
 func (p *Pair) Import(name string) {
-	p.cluster.declare(held(name, "ayr", minute, 1, 0, 5000))
-	p.cluster.save(p.cluster.run(name, 1, pairSlots, 1000))
+	p.Declare(name)
+	p.Send(name, 1, pairSlots)
+}
+
+func (p *Pair) Declare(name string) { p.cluster.declare(held(name, "ayr", minute, 1, 0, 5000)) }
+
+// Send saves the readings with some numbers.
+func (p *Pair) Send(name string, first, last int64) {
+	p.cluster.save(p.cluster.run(name, first, last, 1000))
+}
+
+func (p *Pair) Retire(name string, n int64) {
+	p.cluster.declare(wire.Machine{Name: name, End: new(PairMinute(n))})
 }
 
 func (p *Pair) Void() { p.void(false) }

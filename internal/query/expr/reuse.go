@@ -83,13 +83,17 @@ func (e *evaluation) runReusing(p *program, at Instants) (vector, error) {
 	voucher := e.vouch(p, at)
 	vouching, warnings := time.Since(began), len(e.Warnings)
 	clean := old.cleanSteps(p, at, voucher)
-	err := e.addKept(into, old, clean)
-	next := 0
-	for _, steps := range append(clean, stepRange{at.Count, at.Count}) {
-		if err == nil && next < steps.from {
-			err = e.runSteps(p, into, next, steps.from)
+	newest, err := e.runAround(p, into, old, clean)
+	if err == nil && len(clean) > 0 && newest != (stepRange{}) {
+		// The newest steps were read after the voucher. They show the same state as the others only if those still stand.
+		later := e.vouch(p, at)
+		if !standBeside(p, at, newest, voucher, later) {
+			voucher, clean, e.Warnings = later, nil, e.Warnings[:warnings]
+			err = e.runAfresh(p, into)
 		}
-		next = steps.to
+	}
+	for _, steps := range clean {
+		e.Kept.reused.Add(float64(steps.to - steps.from))
 	}
 	isQuick := len(clean) == 0 && time.Since(began) < (1+leastGain)*vouching && !e.Kept.Always
 	switch {
@@ -98,6 +102,56 @@ func (e *evaluation) runReusing(p *program, at Instants) (vector, error) {
 		e.Kept.note(key, idleTime)
 	}
 	return into.all, err
+}
+
+// runAround fills a splice with the clean steps of a kept range, and evaluates the others. It returns those that it evaluated last, if any.
+func (e *evaluation) runAround(p *program, into *splice, old *keptRange, clean []stepRange) (newest stepRange, _ error) {
+	err := e.addKept(into, old, clean)
+	next := 0
+	for _, steps := range append(clean, stepRange{into.at.Count, into.at.Count}) {
+		if err == nil && next < steps.from {
+			newest = stepRange{next, steps.from}
+			err = e.runSteps(p, into, next, steps.from)
+		}
+		next = steps.to
+	}
+	return newest, err
+}
+
+// runAfresh empties a splice, and evaluates all its steps.
+func (e *evaluation) runAfresh(p *program, into *splice) error {
+	clear(e.ruled)
+	clear(e.incomplete)
+	clear(into.index)
+	into.all = nil
+	err := e.hold(into.held)
+	if err != nil {
+		return err
+	}
+	return e.runSteps(p, into, 0, into.at.Count)
+}
+
+// standBeside tells whether two vouchers agree about all steps but some. The later one may be nil.
+func standBeside(p *program, at Instants, but stepRange, earlier, later *query.Voucher) bool {
+	agree := func(steps stepRange) bool {
+		return steps.from == steps.to || haveSameFacts(p, at, steps, earlier, later)
+	}
+	return later != nil && later.HasDeclarationsOf(earlier) && agree(stepRange{0, but.from}) && agree(stepRange{but.to, at.Count})
+}
+
+// haveSameFacts tells whether two vouchers with the same declarations agree about the facts on which some steps rest.
+func haveSameFacts(p *program, at Instants, steps stepRange, earlier, later *query.Voucher) bool {
+	question := 0
+	for _, l := range p.leaves {
+		if l.plan == nil {
+			continue
+		}
+		if !later.HasFactsOf(earlier, question, spanOfSteps(l, at.head(steps.to).after(steps.from))) {
+			return false
+		}
+		question++
+	}
+	return true
 }
 
 // note notes that a range was asked for, and for how long its steps are not worth keeping.
@@ -197,13 +251,9 @@ func (k *keptRange) cleanSteps(p *program, at Instants, voucher *query.Voucher) 
 	if voucher == nil || k.voucher == nil || !voucher.HasDeclarationsOf(k.voucher) {
 		return nil
 	}
-	leaves := slices.DeleteFunc(slices.Clone(p.leaves), func(l *leaf) bool { return l.plan == nil })
 	var add func(from, to int)
 	add = func(from, to int) {
-		isClean := true
-		for i := 0; i < len(leaves) && isClean; i++ {
-			isClean = voucher.HasFactsOf(k.voucher, i, spanOfSteps(leaves[i], at.head(to).after(from)))
-		}
+		isClean := haveSameFacts(p, at, stepRange{from, to}, k.voucher, voucher)
 		switch n := len(clean) - 1; {
 		case isClean && n >= 0 && clean[n].to == from:
 			clean[n].to = to
@@ -240,7 +290,6 @@ func (e *evaluation) addKept(into *splice, k *keptRange, clean []stepRange) erro
 	}
 	shift, room := int((into.at.First-k.at.First)/k.at.Step), make([]bounds.Point, k.at.Count)
 	for _, steps := range clean {
-		e.Kept.reused.Add(float64(steps.to - steps.from))
 		e.ruled[steps.from:steps.to].Receive(k.ruled[steps.from+shift : steps.to+shift])
 		if e.incomplete != nil {
 			e.incomplete[steps.from:steps.to].Receive(k.incomplete[steps.from+shift : steps.to+shift])
