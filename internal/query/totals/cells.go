@@ -85,7 +85,7 @@ func prefetchHours(r *record, stops []stop) {
 		return
 	}
 	if len(stops) >= manyStops {
-		vector.PrefetchAt(r)
+		vector.PrefetchAt(r.hours)
 		return
 	}
 	vector.PrefetchAt(&r.lists)

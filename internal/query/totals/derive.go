@@ -36,7 +36,7 @@ type maker struct {
 // derive returns the record of some lanes in a day, or nil if it finds any unfit. The record shares the cast of a
 // neighbour, which may be nil, if it can. Where a file has totals of these very lanes, no reading is read.
 func (m *maker) derive(lanes Lanes, midnight int64, limits []model.Limits, neighbour *record, declared *inventory.Snapshot) (_ *record, err error) {
-	r := &record{lists: lists{midnight: midnight}}
+	r := newRecord(lists{summary: summary{midnight: midnight}})
 	m.begin(m.roster.pace, r.day())
 	r.blind, err = m.blindIn(lanes, r.day(), declared)
 	if err == nil {

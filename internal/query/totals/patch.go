@@ -43,7 +43,7 @@ func (m *maker) patch(old *record, changes []view.Change) (*record, error) {
 	} else if work > mostPatched {
 		return nil, nil
 	}
-	r := &record{lists: old.lists}
+	r := newRecord(old.lists)
 	m.draft.reset(m.roster.pace)
 	for _, c := range changes {
 		in := c.Intersect(old.day())

@@ -19,7 +19,17 @@ const dayHours = 24
 // A lane's rank is its place among the record's lanes.
 type record struct {
 	lists
-	hours [dayHours + 1]hour
+	hours *[dayHours + 1]hour
+}
+
+// newRecord returns one in the heap, whose hours are yet to be set.
+func newRecord(l lists) *record {
+	both := &struct {
+		record
+		own [dayHours + 1]hour
+	}{}
+	both.lists, both.hours = l, &both.own
+	return &both.record
 }
 
 // lists is a record but for its hours.
@@ -31,7 +41,11 @@ type lists struct {
 	// counts has each of the dayCounts for each rank, as one row after another.
 	counts   []uint16
 	silences []silence // of intricate lanes, lane by lane
+	summary
+}
 
+// summary is the part of a record that has one size, and no pointers.
+type summary struct {
 	midnight int64
 	// size is no less than the level, or what the doubts add to it, in any slot.
 	size float64
@@ -283,7 +297,7 @@ func sumCodes(codes []byte, width uint8, i, j int) (sum int64) {
 func (r *record) bytes() int64 {
 	const sharing = 4
 	lists := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts) + 6*cap(r.silences)
-	return int64(int(unsafe.Sizeof(*r)) + lists + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
+	return int64(int(unsafe.Sizeof(*r)+unsafe.Sizeof(*r.hours)) + lists + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
 }
 
 // newCast returns the cast of some lanes, and the lanes whose limits are no whole numbers of units.

@@ -38,7 +38,7 @@ func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span)
 	const ahead = 3 // days that memory is asked for
 	for i, r := range records {
 		if r != nil && (i == 0 || i == len(records)-1) {
-			vector.PrefetchAt(r)
+			vector.PrefetchAt(r.hours)
 			vector.Prefetch(r.pieces)
 		}
 		if r != nil && i < ahead && len(records) > 1 {
