@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"runtime/pprof"
 	"slices"
@@ -33,6 +34,7 @@ var (
 	mixLate      = flag.Bool("late", false, "give each day of BenchmarkMix a second part, with one run in 50")
 	mixFormat    = flag.Int64("format", 3, "the format of BenchmarkMix's files; needs a -dir of its own")
 	mixUnflushed = flag.Int64("unflushed", 10, "the minutes that BenchmarkMix has in no file; needs a -dir of its own")
+	mixOtherDays = flag.Int64("other-days", 8, "the days that BenchmarkMix has of all metrics but the first; needs a -dir of its own")
 	mixProfiles  = flag.String("profiles", "", "a folder for a processor profile of each part of BenchmarkMix")
 )
 
@@ -44,14 +46,14 @@ type headline struct {
 	ticks int // how many times a machine has sent its live readings
 }
 
-// newHeadline has -days of running_jobs and a week of the other metrics. Today is in a few parts, its last
+// newHeadline has -days of running_jobs and -other-days of the other metrics. Today is in a few parts, its last
 // minutes are in no file yet, and one site in ten has been silent for two hours.
 func newHeadline(b *testing.B) *headline {
 	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/mix-", *mixOnly, *benchMachines, "-", *benchDays)
 	h := &headline{testCluster: newClusterOn(b, 6, vfs.OS, dir)}
 	h.format.Store(*mixFormat)
 	h.now = start + *benchDays*model.Day - 5*model.Hour + 1_234_567
-	streams := sim.AllStreams(max(start, h.now-8*model.Day))
+	streams := sim.AllStreams(max(start, h.now-*mixOtherDays*model.Day))
 	streams[0].Start = start
 	if *mixOnly != "" {
 		streams = []sim.Stream{{Metric: sim.Metric(*mixOnly), Start: start}}
@@ -214,16 +216,8 @@ func BenchmarkMix(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			// Each class sees all the writes that come while the mix is asked at 1,000 questions a second.
 			writes := h.liveWrites(int64(*mixQuestions * len(parts[name]) / inClass[path.Dir(name)]))
-			if *mixProfiles != "" {
-				file, err := os.Create(filepath.Join(*mixProfiles, strings.ReplaceAll(name, "/", "-")))
-				must(b, err)
-				defer file.Close()
-				must(b, pprof.StartCPUProfile(file))
-				defer pprof.StopCPUProfile()
-			}
-			spent := h.askAll(b, parts[name], writes...)
+			spent := h.profile(b, name, parts[name], writes)
 			mean += spent / float64(*mixQuestions)
-			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(spent/float64(len(parts[name])), "cpu-ms")
 			b.ReportMetric(spent/float64(*mixQuestions), "ms-of-mix")
 		})
@@ -234,4 +228,47 @@ func BenchmarkMix(b *testing.B) {
 		bytes, derived, patched = bytes+own, derived+days, patched+patches
 	}
 	b.Logf("the mean question took %.2f ms; running totals took %d MB, with %d days derived and %d patched", mean, bytes>>20, derived, patched)
+}
+
+// BenchmarkLabels is BenchmarkMix for the class labels alone. It tells apart the questions that are grouped by machine, those that
+// cut slices, and those that take whole sites.
+func BenchmarkLabels(b *testing.B) {
+	h := newHeadline(b)
+	b.Logf("warming took %.0f ms", h.warmUp(b))
+	parts, asked, mean := map[string][]wire.Query{}, 0.0, 0.0
+	for class, q := range bench.DrawClasses(h.Federation, bench.Mix(*mixKind), 1, h.now, *mixQuestions*100/8) {
+		if class != bench.Labels {
+			continue
+		}
+		name := "sites"
+		if slices.Contains(q.By, "machine") {
+			name = "machines"
+		} else if regexp.MustCompile(`os=|gpu|arch|rack`).MatchString(fmt.Sprint(q.Match, q.By)) {
+			name = "cut"
+		}
+		name += "/" + strings.NewReplacer("min", "peak", "max", "peak").Replace(q.Then)
+		parts[name], asked = append(parts[name], q), asked+1
+	}
+	for _, name := range slices.Sorted(maps.Keys(parts)) {
+		b.Run(name, func(b *testing.B) {
+			spent := h.profile(b, name, parts[name], h.liveWrites(int64(len(parts[name]))))
+			mean += spent / asked
+			b.ReportMetric(spent/float64(len(parts[name])), "cpu-ms")
+			b.ReportMetric(spent/asked, "ms-of-class")
+		})
+	}
+	b.Logf("the mean question took %.2f ms", mean)
+}
+
+// profile is askAll, and writes a profile with some name if those are wanted.
+func (h *headline) profile(b *testing.B, name string, questions []wire.Query, writes []func()) float64 {
+	if *mixProfiles != "" {
+		file, err := os.Create(filepath.Join(*mixProfiles, strings.ReplaceAll(name, "/", "-")))
+		must(b, err)
+		defer file.Close()
+		must(b, pprof.StartCPUProfile(file))
+		defer pprof.StopCPUProfile()
+	}
+	b.ReportMetric(0, "ns/op")
+	return h.askAll(b, questions, writes...)
 }
