@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/lacuna-archive/lacuna/wire"
+import (
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
 
 // A source's last slot, and its last hold, can outlast the next term. This file keeps them apart from a still later term, in which
 // the metric has gone from a stream to a target or back. Neighbouring terms are the business of [entry.keepTargetApart].
@@ -72,4 +75,21 @@ func (e *entry) checkSlotsAcrossTerms() (err error) {
 		}
 	})
 	return err
+}
+
+// retractSharedSlots makes a hole of the time in which a successor counts within a source's last slot, as earlier versions have allowed.
+// Either reading may be the machine's level then, so both sources lose that time. No take-back brings it back.
+func (e *entry) retractSharedSlots() {
+	e.eachHandoverAcross(e.terms, func(at, i int, next *Stream) {
+		s := &e.terms[at].Streams[i]
+		shared := model.Span{From: max(next.Start, e.base.Horizon), To: min(s.End, next.End)}
+		for _, source := range []*Stream{s, next} {
+			if !shared.Empty() && len(model.Subtract([]model.Span{shared}, source.retracted())) > 0 {
+				e.correct(Correction{Kind: wire.Retracted, Metric: e.metricName(source.Metric), Span: shared, Made: e.date()})
+			}
+		}
+	})
+	if len(e.added) > 0 {
+		e.applyCorrections()
+	}
 }

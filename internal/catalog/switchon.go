@@ -19,6 +19,7 @@ func (s *Catalog) SwitchOn(features placement.Features, now int64) *Change {
 		}
 		if crosses(placement.DatedFeatures) {
 			e.cutHoldsAcrossTerms()
+			e.retractSharedSlots()
 			e.splitStoredVoids()
 		}
 	})
