@@ -59,3 +59,8 @@ The second then has to backdate that, and the story waited only for any declarat
 
 The story "the tail of an added metric outlives the restore of an earlier backup" failed in one of three full runs: it wanted a tail, and got the true value. Once whole readings count through a substitute, that tail lasts only until the take-in,
 and the story raced with it. Its six siblings had been made to drop take-ins, and this one was missed. It now drops them too, and expects what it did. The second reading of that change covered the siblings, and not this story.
+
+## An old program that would not die
+
+`folders-of-a-crash-loop-open.py` first brings nodes of 0db567d4 to where they pass 1 GiB at each start. In one run of CI they lived, so the script had no such folders to try. That is a race inside the old program: at three
+starts after the same write, its nine nodes peaked at 925 to 2,628 MiB. The script now makes the folders anew, up to four times, until the old program has died at two starts in a row. Today's program still gets one try, on such folders only, with the same checks.

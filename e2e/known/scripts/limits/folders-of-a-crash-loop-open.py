@@ -25,20 +25,31 @@ def profiles(c):
         c.declare([machine('m%d' % i, [dict(pattern=r'm%d_%d\pL{900}' % (i, j)) for j in range(16)])])
     return 15, 10, 9, 80
 
+def crash_loop(way):
+    """Returns a stopped cluster of the fourth version that has died at two starts, and what the way has acknowledged.
+    That version's memory depends on the timing of its flushes and collections, so it outlives some folders. Those are made anew."""
+    for _ in range(4):
+        c = Cluster(cap_gib=1, program=os.environ['FOURTH'])
+        healthy(c, 'n1.troon', 'troon', T, T + HOUR)
+        c.cap *= 4  # so that they live to acknowledge it all
+        acknowledged = way(c)
+        for i in range(3): c.kill(i)
+        c.cap //= 4
+        if dies(c) and dies(c): return c, acknowledged
+        c.close()
+    need(False, 'the fourth version outlived %s four times' % way.__name__)
+
+def dies(c):
+    c.oom = []
+    for i in range(3): c.start(i)
+    def died(): return c.oom or c.form('/v1/query', metric='running_jobs', from_=T, to=T + HOUR, timeout=1) and c.oom
+    has_died = until(died, 90)
+    for i in range(3): c.kill(i)
+    return has_died
+
 faults, peaks = [], []
 for way in small_write, return_of_a_node, profiles:
-    c = Cluster(cap_gib=1, program=os.environ['FOURTH'])
-    healthy(c, 'n1.troon', 'troon', T, T + HOUR)
-    c.cap *= 4  # so that they live to acknowledge it all
-    machines, scrapes, last, total = way(c)
-    for i in range(3): c.kill(i)
-    c.cap //= 4
-    for _ in range(2):
-        c.oom = []
-        for i in c.dead(): c.start(i)
-        def died(): return c.oom or c.form('/v1/query', metric='running_jobs', from_=T, to=T + HOUR, timeout=1) and c.oom
-        need(until(died, 90), 'the fourth version outlived %s: %s' % (way.__name__, c.fate()))
-        for i in range(3): c.kill(i)
+    c, (machines, scrapes, last, total) = crash_loop(way)
     c.prog, c.oom, c.peak = os.path.abspath(sys.argv[1]), [], [0] * 3
     for i in range(3): c.start(i)
     def check(what, got, want):
