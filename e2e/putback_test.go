@@ -39,9 +39,13 @@ func TestANodeThatWasPutBackStartsAgainByItself(t *testing.T) {
 	ctx, stop := context.WithCancelCause(t.Context())
 	ended := make(chan error)
 	go func() { ended <- node.Serve(ctx, *c.Config(0)) }()
+	var before string
+	waittest.Eventually(t, "the node listens", func() bool { // until then, the test's port closes each connection
+		before = greetAsSecondNode(c, nil)
+		return before != ""
+	})
 	c.mustAnswer(1)
 
-	before := greetAsSecondNode(c, nil)
 	greetAsSecondNode(c, map[string][]byte{before: binary.BigEndian.AppendUint64(nil, 1<<62)})
 	waittest.Eventually(t, "the node has started again", func() bool {
 		life := greetAsSecondNode(c, nil)

@@ -121,13 +121,8 @@ func (c receipted) mustAnswer(sources int) {
 	c.Helper()
 	for i := range 3 {
 		waittest.Eventually(c.T, "the node answers for every machine", func() bool {
-			response, err := http.Get(c.URLs()[i] + firstMinute)
-			if err != nil { // a node that starts again by itself closes its connections
-				return false
-			}
-			defer response.Body.Close()
-			reply, err := io.ReadAll(response.Body)
-			return err == nil && response.StatusCode == http.StatusOK && strings.Contains(string(reply), fmt.Sprintf(`"stored":1,"missing":%d`, sources-1))
+			status, reply, _ := c.post(i, firstMinute, "", "")
+			return status == http.StatusOK && strings.Contains(reply, fmt.Sprintf(`"stored":1,"missing":%d`, sources-1))
 		})
 	}
 }
