@@ -64,3 +64,6 @@ and the story raced with it. Its six siblings had been made to drop take-ins, an
 
 `folders-of-a-crash-loop-open.py` first brings nodes of 0db567d4 to where they pass 1 GiB at each start. In one run of CI they lived, so the script had no such folders to try. That is a race inside the old program: at three
 starts after the same write, its nine nodes peaked at 925 to 2,628 MiB. The script now makes the folders anew, up to four times, until the old program has died at two starts in a row. Today's program still gets one try, on such folders only, with the same checks.
+
+**Second reading,** of the text alone: it is as strict. Only the old program is tried again, it must still die at two starts in a row, and a fourth miss fails the script. Today's program has the same memory, one start and the same checks.
+Each miss costs 90 s and a new set-up, and a script has 8 minutes. So on a busy host the limit ends it before the last tries, which fails it too.
