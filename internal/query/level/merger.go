@@ -24,6 +24,8 @@ type Merger struct {
 	sums [3][]float64
 	room [3]vector.Sums
 	sure []float64
+	// slotted is the memory for the sums of a sole [Slotted] track.
+	slotted [4][]float64
 	// rounds tells that the bucket's percentile may be a level that was rounded. Other figures go by sides.
 	rounds  bool
 	sides   sides
@@ -72,6 +74,9 @@ func (m *Merger) seek(t int64) {
 	span := model.Span{From: t, To: m.share.To}
 	for _, track := range m.tracks {
 		span.To = min(span.To, track.end(t))
+	}
+	if m.reducing && len(m.tracks) == 1 && m.seekSlotted(span) {
+		return
 	}
 	m.builder.reset(m.share.Across, span)
 	for _, track := range m.tracks {

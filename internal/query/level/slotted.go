@@ -10,6 +10,9 @@ type Slotted interface {
 	Period() int64
 	// AddTo adds the sum to some slots, which lie in one day.
 	AddTo(Slots)
+	// Levels returns the observed sum and its bounds in n such slots, unless they might need rounding. They lie in some memory,
+	// which it may grow, and those that are equal throughout may share theirs.
+	Levels(memory *[4][]float64, first int64, n int) (levels [3][]float64, ok bool)
 }
 
 // Slots is a sum of levels in consecutive slots. A column takes memory only once it has been asked for.
@@ -36,6 +39,21 @@ func (s *Share) AddSlotted(sources Slotted) { s.tracks = append(s.tracks, slotte
 
 // KeepFigures says that the cells of a share, which has a whole group, have been given their figures.
 func (s *Share) KeepFigures() { s.reduced, s.Areas = true, s.Areas[:0] }
+
+// seekSlotted makes the merger's curve one for a span, if its only track is slotted and gives its sums at once. That
+// curve has no columns.
+func (m *Merger) seekSlotted(span model.Span) bool {
+	only, ok := m.tracks[0].(slottedTrack)
+	if !ok {
+		return false
+	}
+	period := only.Period()
+	m.sums, ok = only.Levels(&m.slotted, span.From/period, int(model.SlotsOf(span, period).Touch))
+	if ok {
+		m.curve = newCurve(m.share.Across, span, period)
+	}
+	return ok
+}
 
 type slottedTrack struct{ Slotted }
 

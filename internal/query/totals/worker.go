@@ -292,7 +292,7 @@ func (w *Worker) Flush(q *Question, share *level.Share, finish bool) (err error)
 		for ; n < len(rest) && rest[n].Roster.pace == p.pace && bounds.beside(rest[n].extent).fits(p); n++ {
 			bounds = bounds.beside(rest[n].extent)
 		}
-		err, rest = w.addTogether(q, p, bounds.scale, rest[:n], share, finish && n == len(w.waiting)), rest[n:]
+		err, rest = w.addTogether(q, p, bounds, rest[:n], share, finish && n == len(w.waiting)), rest[n:]
 	}
 	return err
 }
@@ -305,10 +305,10 @@ func (w *Worker) Forget() {
 	w.waiting, w.records, w.lives, w.adder.plan = w.waiting[:0], w.records[:0], w.lives[:0], nil
 }
 
-// addTogether adds sheaves that have one plan, and fit the words of an adder in some scale.
-func (w *Worker) addTogether(q *Question, p *plan, s scale, sheaves []waiting, share *level.Share, finish bool) error {
+// addTogether adds sheaves that have one plan, and fit the words of an adder with some extent.
+func (w *Worker) addTogether(q *Question, p *plan, e extent, sheaves []waiting, share *level.Share, finish bool) error {
 	a, days := &w.adder, int(q.Whole(model.Day).Length()/model.Day)
-	a.reset(p, s, q.additive())
+	a.reset(p, e.scale, q.additive())
 	records := w.records[sheaves[0].first:][:days*len(sheaves)]
 	for i := range sheaves {
 		a.addSheaf(records[i*days:][:days], records[(i+1)*days:min((i+2)*days, len(records))])
@@ -319,8 +319,13 @@ func (w *Worker) addTogether(q *Question, p *plan, s scale, sheaves []waiting, s
 		}
 	}
 	a.addTo(share, finish)
-	if !q.additive() {
-		share.AddSlotted(&curve{p.pace, s, p.origin, days, slices.Clone(records)})
+	switch c := (curve{p.pace, e, p.origin, days, records}); {
+	case q.additive():
+	case finish && c.isNarrow() && (q.Then == model.ThenMin || q.Then == model.ThenMax):
+		c.givePeaks(share)
+	default:
+		c.records = slices.Clone(records)
+		share.AddSlotted(new(c))
 	}
 	return nil
 }
