@@ -19,6 +19,7 @@ const sealAfter = 92 * model.Day
 func (n *Node) storeOptions() store.Options {
 	mayConvert := func(bytes int64) bool { return n.room.mayConvert(n.diskUse(), bytes) }
 	o := store.Options{Format: n.format, Cohorts: n.cohorts, MayConvert: mayConvert, Horizons: n.horizons}
+	o.HasRoom = func(bytes int64) bool { return n.diskUse().spare() >= bytes }
 	o.SealBefore = func() int64 { return n.keeper.Now().UnixMilli() - sealAfter }
 	if n.cfg.SealAtOnce {
 		o.SealBefore, o.VolumeDays = func() int64 { return model.MaxTime }, 1

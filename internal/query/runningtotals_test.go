@@ -36,6 +36,7 @@ func newTwoWays(t *testing.T, seed uint64) *twoWays {
 	w := &twoWays{testCluster: newCluster(t, 3), plain: newCluster(t, 3), rng: rand.New(rand.NewPCG(seed, 77))}
 	w.plain.stores = w.stores
 	for i, n := range w.nodes {
+		n.Now = func() time.Time { return time.UnixMilli(start + 7*model.Day) }
 		n.totals.Config = totalsFor(t, 0)
 		w.plain.nodes[i].totals.Memory = 0
 	}
@@ -150,6 +151,23 @@ func (w *twoWays) holesOf(s catalog.Source) []model.Hole {
 	return r.Timeline(0).Holes(nil, model.Span{From: s.Start, To: s.End}, span)
 }
 
+// settle stores the running totals.
+func (w *twoWays) settle() { w.nodes[0].SettleTotals(w.t.Context()) }
+
+// restart leaves the nodes only the totals that are stored.
+func (w *twoWays) restart() {
+	for _, n := range w.nodes {
+		n.totals.Forget()
+	}
+}
+
+func (w *twoWays) loaded() (loaded int64) {
+	for _, n := range w.nodes {
+		loaded += n.totals.Loaded()
+	}
+	return loaded
+}
+
 func (w *twoWays) stats() (derived, patched int64) {
 	for _, n := range w.nodes {
 		_, days, patches := n.totals.Stats()
@@ -188,14 +206,20 @@ func TestRunningTotalsFollowEveryChange(t *testing.T) {
 						must(t, cmp.Or(s.Flush(), s.Expire(start+model.Day, nil)))
 					}
 				}
+				if rng.IntN(3) == 0 {
+					w.settle()
+				}
+				if rng.IntN(3) == 0 {
+					w.restart()
+				}
 				whole, r := levelHours(steadyLength/model.Hour, pick(rng, "avg", "max")), steadyRequest(rng)
 				whole.From, whole.By = max(whole.From, w.latest().Horizon+model.Hour)+rng.Int64N(2)*rng.Int64N(model.Hour), []string{"site"}
 				r.Across, r.By = "sum", pick(rng, nil, []string{"site"}, []string{"gpu"})
 				w.compare(whole)
 				w.compare(r)
 			}
-			if derived, patched := w.stats(); derived == 0 || patched == 0 {
-				t.Errorf("%d days were derived and %d patched", derived, patched)
+			if derived, patched := w.stats(); derived == 0 || patched == 0 || w.loaded() == 0 {
+				t.Errorf("%d days were derived, %d patched and %d loaded", derived, patched, w.loaded())
 			}
 		})
 	}

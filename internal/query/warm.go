@@ -9,19 +9,18 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/totals"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Running totals are derived ahead of the questions that need them. See journal/running-totals.md.
+// Running totals are stored and loaded ahead of the questions that need them. See journal/stored-totals.md.
 
 const (
-	// Any replica is asked about the recent days. No holes are sealed within the others.
-	recentDays, unsealedDays = 9, 91
-	// foreseeEvery is the least time between two looks at all that the asked metrics lack.
-	foreseeEvery = 10 * time.Second
+	// No holes are sealed within unsealedDays.
+	unsealedDays = 91
 	// A starting node looks so often whether its shards serve, for so long.
 	servingPause, servingWait = 50 * time.Millisecond, time.Minute
 	// totalsClient is the user whose share of the cores this work takes, and wishCost about what a wish costs.
@@ -34,42 +33,24 @@ func (e *Service) TotalsBytes() int64 {
 	return bytes
 }
 
-// KeepTotals derives running totals until ctx ends. It begins with the shards to which the node is home, and then calls ready.
-// The others follow while cores are idle. From then on it derives what questions lack, and the rest of their metrics.
+// KeepTotals looks after the running totals until ctx ends. It loads the stored ones of the shards to which the node is home, and
+// then calls ready. From then on it stores those of all its shards while cores are idle, and derives what questions lack.
 func (e *Service) KeepTotals(ctx context.Context, ready func()) {
 	if e.totals.Memory == 0 || e.totals.Audit {
 		ready()
+	}
+	if e.totals.Memory == 0 {
 		return
 	}
-	var mu sync.Mutex
-	asked, wake := map[uint32]bool{}, make(chan struct{}, 1)
 	var wishes sync.WaitGroup
 	defer wishes.Wait()
-	wishes.Go(func() {
-		e.fillWishes(ctx, func(metric uint32) {
-			mu.Lock()
-			defer mu.Unlock()
-			asked[metric] = true
-			select {
-			case wake <- struct{}{}:
-			default:
-			}
-		})
-	})
-	e.awaitHomes(ctx)
-	e.foresee(ctx, nil, ready)
-	for sleep.For(ctx, foreseeEvery) == nil {
-		select {
-		case <-ctx.Done():
-			return
-		case <-wake:
-		}
-		mu.Lock()
-		metrics := maps.Clone(asked)
-		clear(asked)
-		mu.Unlock()
-		e.foresee(ctx, metrics, nil)
+	if !e.totals.Audit {
+		wishes.Go(func() { e.fillWishes(ctx) })
+		e.awaitHomes(ctx)
+		e.preload(ctx, e.shardsAt(0), false)
+		ready()
 	}
+	e.keepSettled(ctx)
 }
 
 // shardsAt returns the shards with machines of which the node is the first, second or third choice.
@@ -96,50 +77,46 @@ func (e *Service) awaitHomes(ctx context.Context) {
 	}
 }
 
-// foresee derives what some metrics lack, or with nil all, for as long as memory is to spare. If ready is not nil, it is called
-// after the node's home shards, which do not wait for idle cores.
-func (e *Service) foresee(ctx context.Context, metrics map[uint32]bool, ready func()) {
-	for i, stage := range [...]struct {
-		places []int
-		days   int64
-	}{{[]int{0}, recentDays}, {[]int{0}, unsealedDays}, {[]int{1, 2}, recentDays}, {[]int{1}, unsealedDays}, {[]int{2}, unsealedDays}} {
-		atHome, today := stage.places[0] == 0, model.Floor(e.Now().UnixMilli(), model.Day)
-		days := model.Span{From: max(today-stage.days*model.Day, 0), To: today + model.Day}
-		e.fill(ctx, e.lacking(e.shardsAt(stage.places...), metrics, days), ready == nil || !atHome)
-		if i == 1 && ready != nil {
-			ready()
-		}
-	}
-}
-
-// lacking returns wishes for the slices of some shards, metric by metric.
-func (e *Service) lacking(shards []int, metrics map[uint32]bool, days model.Span) (wishes []totals.Wish) {
-	declared := e.Inventory.Current().Counted()
-	byShard := declared.ShardSlices()
+// preload has the books of some shards take their stored records, for as long as memory is to spare.
+func (e *Service) preload(ctx context.Context, shards []int, background bool) {
+	declared, today := e.Inventory.Current().Counted(), model.Floor(e.Now().UnixMilli(), model.Day)
+	days, byShard := model.Span{From: max(today-unsealedDays*model.Day, 0), To: today + model.Day}, declared.ShardSlices()
+	var wishes []totals.Wish
 	for _, shard := range shards {
-		for _, slice := range byShard[shard] {
-			for _, metric := range slice.Metrics() {
-				if metrics != nil && !metrics[metric] || !e.totals.HasSpareRoom() || slice.Sources(metric)[0].Target != nil {
-					continue
-				}
-				roster := e.totals.Roster(&catalog.Selected{Slice: slice, Sources: slice.Sources(metric), Whole: true}, declared)
-				if roster == nil {
-					continue
-				}
-				wish, lacks := roster.Foresee(days)
-				if lacks {
-					wishes = append(wishes, wish)
-				}
+		for _, roster := range e.rostersOf(byShard[shard], declared) {
+			wish, ok := roster.Foresee(days)
+			if ok {
+				wishes = append(wishes, wish)
 			}
 		}
 	}
-	slices.SortStableFunc(wishes, func(a, b totals.Wish) int { return int(a.Metric()) - int(b.Metric()) })
-	return wishes
+	e.fill(ctx, wishes, background)
 }
 
-// fillWishes derives what questions have lacked, and tells of each metric. It takes a user's share of the cores, since a node
-// that is too busy for it would stay so.
-func (e *Service) fillWishes(ctx context.Context, tell func(metric uint32)) {
+// rostersOf returns those of some slices, metric by metric.
+func (e *Service) rostersOf(own []*catalog.Slice, declared *inventory.Snapshot) (rosters []*totals.Roster) {
+	byMetric := map[uint32][]*totals.Roster{}
+	for _, slice := range own {
+		for _, metric := range slice.Metrics() {
+			sources := slice.Sources(metric)
+			if sources[0].Target != nil {
+				continue
+			}
+			roster := e.totals.Roster(&catalog.Selected{Slice: slice, Sources: sources, Whole: true}, declared)
+			if roster != nil {
+				byMetric[metric] = append(byMetric[metric], roster)
+			}
+		}
+	}
+	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
+		rosters = append(rosters, byMetric[metric]...)
+	}
+	return rosters
+}
+
+// fillWishes derives what questions have lacked. It takes a user's share of the cores, since a node that is too busy for it
+// would stay so.
+func (e *Service) fillWishes(ctx context.Context) {
 	const together = 64
 	for {
 		var wishes []totals.Wish
@@ -151,9 +128,6 @@ func (e *Service) fillWishes(ctx context.Context, tell func(metric uint32)) {
 		}
 		for len(wishes) < together && len(e.totals.Wishes()) > 0 {
 			wishes = append(wishes, <-e.totals.Wishes())
-		}
-		for i := range wishes {
-			tell(wishes[i].Metric())
 		}
 		e.fill(ctx, wishes, false)
 	}

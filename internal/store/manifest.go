@@ -238,7 +238,11 @@ func (s *Shard) sweep() {
 	}
 	names, _ := s.fs.List(s.dir)
 	for _, name := range names {
-		if !named[name] && !s.writing[name] && !strings.HasSuffix(name, asideSuffix) {
+		end, derived := derivedEnd(name)
+		if derived && end <= s.savedHorizon {
+			s.derived.forget(func(first int64) bool { return first < day(end) })
+		}
+		if !named[name] && (!derived || end <= s.savedHorizon) && !s.writing[name] && !strings.HasSuffix(name, asideSuffix) {
 			_ = s.fs.RemoveAll(filepath.Join(s.dir, name))
 		}
 	}

@@ -16,6 +16,8 @@ type Options struct {
 	Cohorts func(ids []model.SourceID, dst []uint64)
 	// MayConvert tells whether the disk has room to convert files of so many bytes. Nil means yes.
 	MayConvert func(bytes int64) bool
+	// HasRoom tells whether it has so many bytes to spare for running totals. Nil means yes.
+	HasRoom func(bytes int64) bool
 	// SealBefore returns the time before which holes are to stay on disk, and parts closed. Nil means never.
 	SealBefore func() int64
 	// Horizons returns those of single metrics: by told, pulls ask for nothing earlier, and by due, [Shard.Thin] deletes.

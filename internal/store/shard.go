@@ -71,6 +71,7 @@ type Shard struct {
 	postponed    []model.Fact
 	watches      watches
 	followers    followers
+	derived      Derived
 }
 
 // Open opens the shard in a folder, or begins one. Damage is no error here, nor is a file that the disk fails to read:
@@ -88,6 +89,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Shard, error) {
 func newShard(fs vfs.FS, dir string, o Options) *Shard {
 	s := &Shard{folder: &folder{fs, dir}, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}, writing: map[string]bool{}}
 	s.dictionary.Store(&series.Dictionary{Room: o.Room})
+	s.derived.shard, s.derived.open = s, map[int64]derivedFile{}
 	s.relist()
 	return s
 }
@@ -101,6 +103,7 @@ func (s *Shard) Close() {
 	release(s.parts)
 	s.parts, s.failure = nil, ErrClosed
 	s.followers.lose()
+	s.derived.close()
 	s.dictionary.Load().Close()
 	s.closeFlushed()
 }

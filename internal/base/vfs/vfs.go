@@ -40,6 +40,8 @@ type File interface {
 	ReadCached(b []byte, offset int64) (filled, waits bool)
 	// Mapping returns one of a file that no longer changes, or nil.
 	Mapping() *Mapping
+	// Control calls do with the file's descriptor. Without one it returns [errors.ErrUnsupported].
+	Control(do func(fd int) error) error
 	// Expect hints that some bytes will soon be read. It does not wait for them.
 	Expect(offset, size int64)
 	// Load brings the file into the system's cache, and waits for that. It tells goOn of each few bytes, and ends if that

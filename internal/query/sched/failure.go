@@ -10,6 +10,7 @@ import (
 // Guard does some work, and turns a panic in it into an error, which it logs. Every task runs so, and a bug
 // then costs one request and not the node.
 func (s *Scheduler) Guard(work func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // tasks read mapped files
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%w: %v", ErrPanicked, cause)

@@ -20,6 +20,10 @@ type book struct {
 	planned atomic.Pointer[Roster]
 	used    atomic.Int64 // the keeper's clock
 	wished  atomic.Bool
+	// missed tells that a question has lacked more records than were stored, and failures counts those that unfit lanes have kept
+	// from being made.
+	missed   atomic.Bool
+	failures atomic.Int32
 	// filled is some days in which all the fit lanes had a record, when they were last read. It is only a hint.
 	filled atomic.Pointer[model.Span]
 
@@ -37,9 +41,7 @@ type book struct {
 	broken Lanes
 	// redeclared tells that the limits are yet to be read for the roster.
 	redeclared bool
-	// failures counts the records that unfit lanes have kept from being made.
-	failures int
-	closed   bool
+	closed     bool
 }
 
 // entry is the record of some lanes, or else how often it has been asked for.
@@ -203,7 +205,11 @@ func (b *book) read(ctx context.Context, st *state, m *maker, shard view.Shard, 
 		complete, err := b.readSome(st, m, shard, s, q)
 		if err != nil {
 			return err
-		} else if complete {
+		}
+		if q.tick.Load() == 0 {
+			q.tick.Store(ticks.Add(1))
+		}
+		if complete && m.checker.checkAll(st.reached, blockKinds, q.tick.Load(), b.keeper.now()) {
 			st.records = st.reached[len(st.reached)-int(q.Whole(model.Day).Length()/model.Day):]
 			return nil
 		}
@@ -220,6 +226,18 @@ func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Ques
 		return false, errUnserved
 	}
 	defer b.latch.release()
+	sound := false
+	defer func() {
+		if !sound { // a fault in a file may have ended a patch halfway
+			b.reset()
+		}
+	}()
+	complete, err := b.readLatched(st, m, shard, s, q)
+	sound = true
+	return complete, err
+}
+
+func (b *book) readLatched(st *state, m *maker, shard view.Shard, s *Sheaf, q *Question) (complete bool, _ error) {
 	followed, sealed, err := view.Followed(shard, b.follower, q.From-s.Roster.reach)
 	if err != nil || b.closed || sealed && !b.keeper.Audit || s.Roster != b.roster && s.Roster != b.planned.Load() {
 		return false, errUnserved
@@ -236,7 +254,11 @@ func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Ques
 	lacking := b.look(st, s.Lanes, days, now)
 	mayDerive := func() bool { return lacking <= mostInQuestion || q.fills || b.keeper.Audit }
 	if err == nil && (b.redeclared || lacking > 0 || b.follower.Changed()) {
-		err = b.catchUp(m, shard, s.Lanes, days, lacking > 0 && mayDerive())
+		err = b.catchUp(m, shard, s.Lanes, days, lacking > 0)
+		lacking = b.look(st, s.Lanes, days, now)
+	}
+	if err == nil && lacking > 0 && isEmpty(without(s.Lanes, m.lanes)) {
+		err = b.load(st, m, s.Lanes, days, q)
 		lacking = b.look(st, s.Lanes, days, now)
 	}
 	if err != nil {
@@ -247,12 +269,15 @@ func (b *book) readSome(st *state, m *maker, shard view.Shard, s *Sheaf, q *Ques
 	if lacking == 0 && s.Lanes == b.roster.fit {
 		b.noteFilled(days)
 	}
-	if !mayDerive() {
-		b.keeper.wish(*s, q.Span)
-		return false, errUnserved
-	}
 	if lacking == 0 || !isEmpty(without(s.Lanes, m.lanes)) {
 		return lacking == 0, nil
+	}
+	if !mayDerive() {
+		b.missed.Store(true)
+		if !q.loads {
+			b.keeper.wish(*s, q.Span)
+		}
+		return false, errUnserved
 	}
 	if m.InPages() && !b.keeper.Audit {
 		return false, errUnserved
@@ -278,8 +303,8 @@ func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking
 		alive := both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
 		if !isEmpty(alive) {
 			r = b.find(midnight, alive, now).record
-			if r == nil {
-				lacking++
+			if !r.usable() {
+				r, lacking = nil, lacking+1
 			} else {
 				vector.PrefetchAt(&r.lists)
 			}
@@ -303,7 +328,7 @@ func (b *book) derive(st *state, m *maker, lanes Lanes, days model.Span, declare
 			if err != nil {
 				return err
 			} else if r == nil {
-				b.exclude(m.unfit)
+				b.roster.exclude(m.unfit)
 				return errUnserved
 			}
 			b.set(b.find(midnight, alive, b.keeper.now()), r)
@@ -315,16 +340,31 @@ func (b *book) derive(st *state, m *maker, lanes Lanes, days model.Span, declare
 	return nil
 }
 
-// exclude leaves some lanes out of later questions, and after a few such failures all.
-func (b *book) exclude(unfit Lanes) {
-	const mostFailures = 8
-	r := b.roster
-	b.failures++
-	if b.failures >= mostFailures {
+const mostFailures = 8
+
+// exclude leaves some lanes out of later questions, and after mostFailures all.
+func (r *Roster) exclude(unfit Lanes) {
+	b := r.book
+	if b.failures.Add(1) >= mostFailures {
 		unfit = r.all
 	}
-	next := newRoster(b, r.declared, r.revision, r.horizon, Either(unfit, r.unfit))
-	b.planned.CompareAndSwap(r, next)
+	b.planned.CompareAndSwap(r, newRoster(b, r.declared, r.revision, r.horizon, Either(unfit, r.unfit)))
+}
+
+// latest returns the roster without the lanes that have been excluded since.
+func (r *Roster) latest() *Roster {
+	planned := r.book.planned.Load()
+	if planned.describes(r.declared, r.horizon) {
+		return planned
+	}
+	return r
+}
+
+func (r *Roster) metric() uint32 { return r.sources[0].ID.Metric() }
+
+// name is that of the roster's book in files.
+func (r *Roster) name() uint64 {
+	return hashWords(uint64(r.sources[0].StoredAs()), uint64(r.sources[0].Start))
 }
 
 // kept returns the days from the first record to the last, with those of a span.

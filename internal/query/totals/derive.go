@@ -31,6 +31,10 @@ type maker struct {
 	earliest, latest [dayfile.MaxLanes]int32
 	changes          []view.Change
 	runs             []model.Fact
+
+	proved  []proved
+	hashed  []byte
+	checker checker
 }
 
 // derive returns the record of some lanes in a day, or nil if it finds any unfit. The record shares the cast of a

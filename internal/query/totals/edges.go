@@ -3,6 +3,7 @@ package totals
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
@@ -15,8 +16,10 @@ type Question struct {
 	Inventory *inventory.Snapshot
 	// Reports asks for the counts of each source.
 	Reports bool
-	// fills tells that it stands for a [Wish], and may derive any number of records.
-	fills bool
+	// fills tells that it stands for a [Wish], and may derive any number of records. One that only loads leaves no wish.
+	fills, loads bool
+	// tick is a moment after its barrier, once it has used a record.
+	tick atomic.Uint64
 
 	mu    sync.Mutex
 	plans []*plan

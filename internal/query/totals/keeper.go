@@ -43,8 +43,10 @@ type Keeper struct {
 	books   sync.Map // of *book, by bookKey
 
 	// partBytes is how many of the bytes the parts of slices take.
-	bytes, partBytes, derived, patched atomic.Int64
-	wishes                             chan Wish
+	bytes, partBytes, derived, patched, loaded atomic.Int64
+	wishes                                     chan Wish
+	// unsettled is how many shards have stored records that may be behind, or -1 before the first look.
+	unsettled atomic.Int64
 	// swept is when idle records were last looked for.
 	swept atomic.Int64
 }
@@ -59,7 +61,9 @@ type bookKey struct {
 // New returns a keeper that has no totals yet.
 func New(cfg Config) *Keeper {
 	began := time.Now()
-	return &Keeper{Config: cfg, wishes: make(chan Wish, mostWishes), Elapsed: func() time.Duration { return time.Since(began) }}
+	k := &Keeper{Config: cfg, wishes: make(chan Wish, mostWishes), Elapsed: func() time.Duration { return time.Since(began) }}
+	k.unsettled.Store(-1)
+	return k
 }
 
 // now returns the keeper's clock, which counts seconds.
@@ -153,6 +157,9 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 	lacking, ok = b.demand(s, span, whole, now)
 	b.latch.release()
 	ok = ok && (lacking == 0 || k.hasRoom(int64(lacking)*s.Roster.recordBytes(), whole))
+	if ok && whole && !b.missed.Load() { // most are likely to be stored
+		return min(lacking, mostInQuestion), true
+	}
 	if ok && lacking > mostInQuestion && !k.Audit {
 		k.wish(s, asked)
 		return lacking, false
@@ -215,6 +222,8 @@ func (r *Roster) recordBytes() int64 { return 4096 + 2*model.Day/r.period }
 var (
 	bytesDesc   = prometheus.NewDesc("lacuna_totals_bytes", "Memory of the running totals of levels.", nil, nil)
 	derivedDesc = prometheus.NewDesc("lacuna_totals_derived_total", "Days of running totals that were derived from stored facts.", nil, nil)
+	loadedDesc  = prometheus.NewDesc("lacuna_totals_loaded_total", "Days of running totals that were found in files, and proved to hold.", nil, nil)
+	settledDesc = prometheus.NewDesc("lacuna_totals_unsettled_shards", "Shards whose files of running totals may be behind, or -1 until all have been looked at.", nil, nil)
 	patchedDesc = prometheus.NewDesc("lacuna_totals_patched_total", "Days of running totals that were patched after writes.", nil, nil)
 )
 
@@ -222,6 +231,8 @@ var (
 func (k *Keeper) Collect(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(bytesDesc, prometheus.GaugeValue, float64(k.bytes.Load()))
 	out <- prometheus.MustNewConstMetric(derivedDesc, prometheus.CounterValue, float64(k.derived.Load()))
+	out <- prometheus.MustNewConstMetric(loadedDesc, prometheus.CounterValue, float64(k.loaded.Load()))
+	out <- prometheus.MustNewConstMetric(settledDesc, prometheus.GaugeValue, float64(k.unsettled.Load()))
 	out <- prometheus.MustNewConstMetric(patchedDesc, prometheus.CounterValue, float64(k.patched.Load()))
 }
 
@@ -229,3 +240,9 @@ func (k *Keeper) Collect(out chan<- prometheus.Metric) {
 func (k *Keeper) Stats() (bytes, derived, patched int64) {
 	return k.bytes.Load(), k.derived.Load(), k.patched.Load()
 }
+
+// Loaded returns how many stored records have been proved to hold.
+func (k *Keeper) Loaded() int64 { return k.loaded.Load() }
+
+// NoteUnsettled sets the number of shards whose stored records may be behind.
+func (k *Keeper) NoteUnsettled(shards int) { k.unsettled.Store(int64(shards)) }

@@ -20,6 +20,7 @@ const dayHours = 24
 type record struct {
 	lists
 	hours *[dayHours + 1]hour
+	place *place // if it is stored
 }
 
 // newRecord returns one in the heap, whose hours are yet to be set.
@@ -296,8 +297,12 @@ func sumCodes(codes []byte, width uint8, i, j int) (sum int64) {
 // bytes returns the record's memory. It counts the cast as if a few records shared it.
 func (r *record) bytes() int64 {
 	const sharing = 4
-	lists := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts) + 6*cap(r.silences)
-	return int64(int(unsafe.Sizeof(*r)+unsafe.Sizeof(*r.hours)) + lists + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
+	own := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts) + 6*cap(r.silences)
+	own += int(unsafe.Sizeof(*r.hours))
+	if r.place != nil {
+		own = int(unsafe.Sizeof(*r.place))
+	}
+	return int64(int(unsafe.Sizeof(*r)) + own + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
 }
 
 // newCast returns the cast of some lanes, and the lanes whose limits are no whole numbers of units.

@@ -78,10 +78,7 @@ func (k *Keeper) sweep(before int64, lastUse func(*entry) int64) {
 		}
 		b.remove(func(e *entry) bool { return lastUse(e) < before })
 		if b.entries == 0 && b.used.Load() < k.now()-displacedAfter && !b.closed {
-			b.reset()
-			b.closed = true
-			k.bytes.Add(-b.planned.Load().bytes())
-			k.books.Delete(key)
+			k.close(key, b)
 		}
 	})
 }
@@ -96,4 +93,16 @@ func (k *Keeper) eachBook(visit func(key any, b *book)) {
 		}
 		return true
 	})
+}
+
+// Forget drops all that the keeper knows, as a restart would. It is for tests.
+func (k *Keeper) Forget() { k.eachBook(k.close) }
+
+// close takes a book away. The caller has its latch.
+func (k *Keeper) close(key any, b *book) {
+	b.remove(func(*entry) bool { return true })
+	b.reset()
+	b.closed = true
+	k.bytes.Add(-b.planned.Load().bytes())
+	k.books.Delete(key)
 }

@@ -22,15 +22,12 @@ const mostWishes = 4096
 type Wish struct {
 	Sheaf
 	Span model.Span
-	// asked tells that a question has lacked them. Others get only memory that is to spare.
+	// asked tells that a question has lacked them. Others get only memory that is to spare, and a day or two of deriving.
 	asked bool
 }
 
 // Shard returns the shard of the sources.
 func (w *Wish) Shard() int { return w.Roster.sources[0].Machine.Shard }
-
-// Metric returns the id of their metric.
-func (w *Wish) Metric() uint32 { return w.Roster.sources[0].ID.Metric() }
 
 // Wishes gives what questions have lacked. Each wish must be passed to [Worker.Fill] or to [Wish.Drop].
 func (k *Keeper) Wishes() <-chan Wish { return k.wishes }
@@ -58,22 +55,10 @@ func (w *Wish) Drop() {
 // HasSpareRoom tells whether there is memory for records that no question has asked for.
 func (k *Keeper) HasSpareRoom() bool { return k.fits(k.Memory/8, true) }
 
-// Foresee returns a wish for all the fit lanes of a roster in the kept part of some days, if any of their records is lacking.
-func (r *Roster) Foresee(days model.Span) (_ Wish, lacks bool) {
+// Foresee returns a wish for the stored records of all the fit lanes of a roster, in the kept part of some days.
+func (r *Roster) Foresee(days model.Span) (_ Wish, ok bool) {
 	days.From = max(days.From, r.horizon+r.reach)
-	b := r.book
-	if count(r.fit) < fewestLanes || days.Empty() || !b.latch.try() {
-		return Wish{}, false
-	}
-	defer b.latch.release()
-	var recorded [mostDays]bool
-	for e := range b.each(days) {
-		recorded[e.day/model.Day%mostDays] = recorded[e.day/model.Day%mostDays] || !e.part
-	}
-	for midnight := model.Floor(days.From, model.Day); midnight < days.To && !lacks; midnight += model.Day {
-		lacks = !recorded[midnight/model.Day%mostDays] && !isEmpty(r.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
-	}
-	return Wish{Sheaf: Sheaf{r, r.fit}, Span: days}, lacks
+	return Wish{Sheaf: Sheaf{r, r.fit}, Span: days}, count(r.fit) >= fewestLanes && !days.Empty()
 }
 
 // Fill derives the records of a wish, as far as they can be and have room.
@@ -85,10 +70,11 @@ func (w *Worker) Fill(ctx context.Context, shard view.Shard, wish *Wish, declare
 		return nil
 	}
 	b.used.Store(b.keeper.now())
-	q := &Question{Grid: model.Grid{Span: wish.Span}, Inventory: declared, fills: true}
+	q := &Question{Grid: model.Grid{Span: wish.Span}, Inventory: declared, fills: wish.asked, loads: !wish.asked}
 	err := b.read(ctx, &w.state, &w.maker, shard, &wish.Sheaf, q)
 	if errors.Is(err, errUnserved) {
 		return nil
 	}
+	b.missed.Store(false)
 	return err
 }

@@ -6,8 +6,12 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
@@ -29,6 +33,7 @@ type File struct {
 type section struct {
 	bodies, heads, contents extent
 	entries                 atomic.Pointer[[]Entry]
+	digest                  atomic.Uint64 // once it is known
 }
 
 // Open reads the index of the part of the day that begins at some time.
@@ -135,6 +140,33 @@ func (f *File) Heads(metric uint32) (offset, size int64) {
 		return 0, 0
 	}
 	return s.heads.at, s.heads.size + s.contents.size
+}
+
+// Digest returns a checksum of a metric's heads and contents, which have each source's figures of the day. It reads them once.
+func (f *File) Digest(metric uint32) (uint64, error) {
+	s := f.section(metric)
+	if s == nil {
+		return 0, nil
+	}
+	if s.digest.Load() == 0 {
+		room := digestRooms.Get().(*[]byte)
+		defer digestRooms.Put(room)
+		*room = buffers.Sized(*room, int(s.heads.size+s.contents.size))
+		err := f.readAt(*room, s.heads.at)
+		if err != nil {
+			return 0, err
+		}
+		s.digest.Store(xxh3.Hash(*room) | 1)
+	}
+	return s.digest.Load(), nil
+}
+
+var digestRooms = sync.Pool{New: func() any { return new([]byte) }}
+
+// HasDigest tells whether Digest needs no read.
+func (f *File) HasDigest(metric uint32) bool {
+	s := f.section(metric)
+	return s == nil || s.digest.Load() != 0
 }
 
 // Contents returns a metric's groups, in the order of the file. It reads them once, and then keeps them.

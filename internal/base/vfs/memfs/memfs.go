@@ -3,6 +3,7 @@
 package memfs
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"maps"
@@ -303,6 +304,8 @@ func (m *FS) SyncAll(files []vfs.File) error {
 func (*file) ReadCached([]byte, int64) (filled, waits bool) { return false, false }
 
 func (*file) Mapping() *vfs.Mapping { return nil }
+
+func (*file) Control(func(int) error) error { return errors.ErrUnsupported }
 
 func (*file) Expect(_, _ int64) {}
 

@@ -1,0 +1,122 @@
+package vfs
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// Exposed is a file that no longer changes, whose bytes are used where they lie in the system's cache. They stay mapped for as
+// long as the Exposed can be reached, also after Close. It is safe for concurrent use.
+//
+// A look at bytes that have left the cache holds a core until the disk brings them, and faults if that fails. So call Bring shortly
+// before, and look only under [runtime/debug.SetPanicOnFault].
+type Exposed struct {
+	File
+	Bytes  []byte
+	mapped bool
+	stamp  stamp
+}
+
+// stamp differs once anybody has written to a file.
+type stamp struct {
+	inode    uint64
+	size     int64
+	modified unix.Timespec
+}
+
+func stampOf(f File) (s stamp, _ error) {
+	var info unix.Stat_t
+	err := f.Control(func(fd int) error { return unix.Fstat(fd, &info) })
+	return stamp{info.Ino, info.Size, info.Mtim}, err
+}
+
+// Expose opens a file. If its file system cannot map it, all of it is read.
+func Expose(fs FS, name string) (*Exposed, error) {
+	f, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	e := &Exposed{File: f}
+	e.stamp, err = stampOf(f)
+	switch {
+	case errors.Is(err, errors.ErrUnsupported):
+		err = e.readWhole()
+	case err == nil && e.stamp.size > 0:
+		err = f.Control(func(fd int) (err error) {
+			e.Bytes, err = unix.Mmap(fd, 0, int(e.stamp.size), unix.PROT_READ, unix.MAP_SHARED)
+			return err
+		})
+		e.mapped = err == nil
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	if e.mapped {
+		_ = unix.Madvise(e.Bytes, unix.MADV_RANDOM) // which is only a hint
+		runtime.AddCleanup(e, func(b []byte) { _ = unix.Munmap(b) }, e.Bytes)
+	}
+	return e, nil
+}
+
+func (e *Exposed) readWhole() error {
+	size, err := e.Size()
+	if err != nil {
+		return err
+	}
+	e.Bytes = make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(e, 0, size), e.Bytes)
+	return err
+}
+
+// Unchanged tells whether the file is open, and nobody has written to it since it was exposed.
+func (e *Exposed) Unchanged() bool {
+	now, err := stampOf(e.File)
+	return err == nil && now == e.stamp || errors.Is(err, errors.ErrUnsupported)
+}
+
+// Await asks the disk for those of some bytes that the cache lacks, and tells whether there are any. It does not wait for them.
+func (e *Exposed) Await(offset, size int64) (lacks bool) {
+	for at, end := offset&^(hugePage-1), offset+size; at < end && e.mapped && !lacks; at += hugePage {
+		lacks = !cached(e.pages(max(at, offset), min(at+hugePage, end)))
+	}
+	if lacks {
+		e.Expect(offset, size)
+	}
+	return lacks
+}
+
+// Bring waits until the cache has some bytes. It waits in a read, so that whoever watches those knows.
+func (e *Exposed) Bring(offset, size int64) (err error) {
+	if !e.mapped || size == 0 {
+		return nil
+	}
+	if e.Await(offset, size) {
+		_, err = e.ReadAt(make([]byte, 1), offset+size-1)
+	}
+	if err == nil && !populate(e.pages(offset, offset+size)) { // the system cannot do that, or the disk has failed
+		_, err = io.Copy(io.Discard, io.NewSectionReader(e, offset, size))
+	}
+	return err
+}
+
+// pages returns the bytes from one offset to another, after the rest of their first page.
+func (e *Exposed) pages(from, to int64) []byte {
+	return e.Bytes[from&^int64(unix.Getpagesize()-1) : to]
+}
+
+// Control implements [File].
+func (f osFile) Control(do func(fd int) error) (failure error) {
+	conn, err := f.SyscallConn()
+	if err == nil {
+		err = conn.Control(func(fd uintptr) { failure = do(int(fd)) })
+	}
+	return cmp.Or(err, failure)
+}
+
+func (f *readFile) Control(do func(fd int) error) error {
+	return f.use(func(o osFile) error { return o.Control(do) })
+}
