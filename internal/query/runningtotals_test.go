@@ -390,18 +390,6 @@ func TestRunningTotalsStayWithinTheirMemory(t *testing.T) {
 	})
 }
 
-func TestOnlyAPartThatIsAskedForOftenGetsRunningTotals(t *testing.T) {
-	w, r := newHoledSlice(t, 1), levelHours(24, "avg")
-	w.declare(held("other", "ayr", minute, 1, 0, 9))
-	w.nodes[0].totals.Audit, r.Match = false, `{machine=~"m."}`
-	for asked := range 12 {
-		w.compare(r)
-		if derived, _ := w.stats(); asked == 0 && derived > 0 || asked == 11 && derived != 1 {
-			t.Errorf("after %d questions, %d days have been derived", asked+1, derived)
-		}
-	}
-}
-
 func TestSealedTimeGetsNoRunningTotals(t *testing.T) {
 	w := newHoledSlice(t, 1)
 	w.nodes[0].totals.Audit = false

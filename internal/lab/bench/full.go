@@ -124,6 +124,7 @@ func (f *Full) measure(ctx context.Context, out io.Writer, a *archive, mix Mix) 
 	if mix == f.Mixes[0] {
 		bytes := float64(a.bytes) / replicas / float64(a.federation.Delivered(a.settled))
 		f.card.add(figure{key: "bytes", about: "disk for the five metrics, bytes a reading", value: bytes, bar: diskBar})
+		f.card.add(figure{key: "totalling", about: "a first start until the running totals are stored, s", value: a.totalling.Seconds()})
 	}
 	before := f.warm
 	if f.takes(Costs) {

@@ -43,13 +43,13 @@ func (s spread) minus(earlier spread) spread {
 }
 
 // gauges is what the nodes' processes say of themselves.
-type gauges struct{ cpuSeconds, resident, files, hedges spread }
+type gauges struct{ cpuSeconds, resident, files, hedges, unsettled spread }
 
 // scrape reads /metrics at every address of an archive. A node that has gone since an earlier scrape keeps
 // its last counts.
 func scrape(ctx context.Context, web *http.Client, archive client.Config, earlier *gauges) (gauges, error) {
 	n := len(archive.URLs)
-	g := gauges{make(spread, n), make(spread, n), make(spread, n), make(spread, n)}
+	g := gauges{make(spread, n), make(spread, n), make(spread, n), make(spread, n), make(spread, n)}
 	group, ctx := errgroup.WithContext(ctx)
 	for i, url := range archive.URLs {
 		group.Go(func() error {
@@ -79,6 +79,9 @@ func scrape(ctx context.Context, web *http.Client, archive client.Config, earlie
 			g.resident[i], g.files[i] = resident.Metric[0].GetGauge().GetValue(), files.Metric[0].GetGauge().GetValue()
 			for _, m := range families["lacuna_query_hedges_total"].GetMetric() {
 				g.hedges[i] += m.GetCounter().GetValue()
+			}
+			for _, m := range families["lacuna_totals_unsettled_shards"].GetMetric() {
+				g.unsettled[i] = m.GetGauge().GetValue()
 			}
 			return nil
 		})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
@@ -260,6 +262,25 @@ type archive struct {
 	federation *sim.Federation
 	// It holds all readings before settled, in so many bytes on all nodes.
 	settled, bytes int64
+	// totalling is how long after their first start the nodes had stored their running totals, which are among those bytes.
+	totalling time.Duration
+}
+
+// awaitTotals waits until no node has running totals left to store. Earlier programs have none.
+func (a *archive) awaitTotals(ctx context.Context) error {
+	const limit, pause = 15 * time.Minute, 500 * time.Millisecond
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("the nodes have not stored their running totals in %s", limit))
+	defer cancel()
+	for {
+		g, err := scrape(ctx, http.DefaultClient, a.config, nil)
+		if err == nil && !slices.ContainsFunc(g.unsettled, func(shards float64) bool { return shards != 0 }) {
+			return nil
+		}
+		err = cmp.Or(err, sleep.For(ctx, pause))
+		if err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
 }
 
 // withCopy calls run with a copy of a content that is loaded up to the partition, and whose nodes have
@@ -276,7 +297,7 @@ func (r *Rig) withCopy(ctx context.Context, c content, run func(*archive) error)
 	if err := r.kept(c).copyTo(dir); err != nil {
 		return err
 	}
-	a := &archive{settled: beforePartition()}
+	a, began := &archive{settled: beforePartition()}, time.Now()
 	if a.Local, err = r.start(ctx, dir, r.cpus); err != nil {
 		return err
 	}
@@ -292,9 +313,11 @@ func (r *Rig) withCopy(ctx context.Context, c content, run func(*archive) error)
 	if a.federation, err = a.Populate(ctx, c.federation(r.Size), a.settled, 10*time.Second, r.Log); err != nil {
 		return err
 	}
-	if err := a.Stop(); err != nil {
+	if err := errors.Join(a.awaitTotals(ctx), a.Stop()); err != nil {
 		return err
 	}
+	a.totalling = time.Since(began)
+	fmt.Fprintf(r.Log.Notes, "the nodes had stored their running totals %s after their start\n", a.totalling.Round(time.Second))
 	if a.bytes, err = bytesIn(dir); err != nil {
 		return err
 	}

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 	"sync/atomic"
 
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
@@ -32,8 +30,7 @@ type book struct {
 	follower *view.Follower
 	// version rises whenever changes are taken from the follower.
 	version uint64
-	days    [mostDays][]entry // by the remainder of the day's number
-	entries int
+	days    [bookDays]entry // by the remainder of the day's number
 	// recorded covers the days of the records.
 	recorded model.Span
 	// limits has, for each lane, the limits that still hold, and broken the lanes that have broken one.
@@ -44,55 +41,26 @@ type book struct {
 	closed     bool
 }
 
-// entry is the record of some lanes, or else how often it has been asked for.
+// bookDays is the most days that a range touches, with the one that a hold reaches into it from.
+const bookDays = mostDays + 2
+
+// entry is the record of a day, if any. It repeats what names that, so a look-up reads nothing else.
 type entry struct {
 	lanes Lanes
 	day   int64 // its midnight
 	*record
-	asked int32
-	part  bool // of the lanes that are alive
-	used  int64
+	used int64
 }
 
-// entryBytes is the memory of an entry, with its share of the book's.
-const entryBytes = 128
+func (b *book) entryOf(midnight int64) *entry { return &b.days[uint64(midnight)/model.Day%bookDays] }
 
-func (e *entry) bytes() int64 {
-	if e.record == nil {
-		return entryBytes
+// lookUp returns the entry that has the record of some lanes in a day, or nil.
+func (b *book) lookUp(midnight int64, lanes Lanes) *entry {
+	e := b.entryOf(midnight)
+	if e.day != midnight || e.lanes != lanes || !e.usable() {
+		return nil
 	}
-	return entryBytes + e.record.bytes()
-}
-
-func (b *book) entriesOf(midnight int64) *[]entry {
-	return &b.days[uint64(midnight)/model.Day%mostDays]
-}
-
-// lookUp returns the entry of some lanes in a day, or nil. That counts as a use.
-func (b *book) lookUp(midnight int64, lanes Lanes, now int64) *entry {
-	entries := *b.entriesOf(midnight)
-	for i := range entries {
-		e := &entries[i]
-		if e.day == midnight && e.lanes == lanes {
-			if e.used != now {
-				e.used = now
-			}
-			return e
-		}
-	}
-	return nil
-}
-
-// find is lookUp, but adds the entry if need be.
-func (b *book) find(midnight int64, lanes Lanes, now int64) *entry {
-	e, entries := b.lookUp(midnight, lanes, now), b.entriesOf(midnight)
-	if e != nil {
-		return e
-	}
-	*entries = append(*entries, entry{lanes: lanes, day: midnight, used: now})
-	b.entries++
-	b.keeper.bytes.Add(entryBytes)
-	return &(*entries)[len(*entries)-1]
+	return e
 }
 
 // each yields the entries that have a record in the days that a span touches.
@@ -100,25 +68,30 @@ func (b *book) each(span model.Span) iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
 		span = span.Intersect(b.recorded)
 		from := model.Floor(span.From, model.Day)
-		for midnight := from; midnight < min(span.To, from+mostDays*model.Day) && !span.Empty(); midnight += model.Day {
-			entries := *b.entriesOf(midnight)
-			for i := range entries {
-				e := &entries[i]
-				if e.record != nil && e.day >= from && e.day < span.To && !yield(e) {
-					return
-				}
+		for midnight := from; midnight < min(span.To, from+bookDays*model.Day) && !span.Empty(); midnight += model.Day {
+			e := b.entryOf(midnight)
+			if e.record != nil && e.day >= from && e.day < span.To && !yield(e) {
+				return
 			}
 		}
 	}
 }
 
-func (b *book) set(e *entry, r *record) {
-	before := e.bytes()
-	e.record = r
-	b.account(e, e.bytes()-before)
-	if r != nil {
-		b.recorded = hull(b.recorded, r.day())
+// set puts a record in the place of its day.
+func (b *book) set(r *record) {
+	e := b.entryOf(r.midnight)
+	if e.record != nil && e.day != r.midnight {
+		b.filled.Store(nil)
 	}
+	b.keeper.bytes.Add(r.bytes() - e.bytes())
+	*e, b.recorded = entry{r.lanes, r.midnight, r, b.keeper.now()}, hull(b.recorded, r.day())
+}
+
+// drop takes an entry's record away. It is loaded or derived again when a question needs it.
+func (b *book) drop(e *entry) {
+	b.keeper.bytes.Add(-e.bytes())
+	*e = entry{}
+	b.filled.Store(nil)
 }
 
 // hull returns the shortest span that covers two, of which either may be empty.
@@ -131,51 +104,31 @@ func hull(a, b model.Span) model.Span {
 	return model.Span{From: min(a.From, b.From), To: max(a.To, b.To)}
 }
 
-// makePart counts a new entry as that of a part.
-func (b *book) makePart(e *entry) {
-	e.part = true
-	b.keeper.partBytes.Add(e.bytes())
-}
-
-func (b *book) account(e *entry, bytes int64) {
-	b.keeper.bytes.Add(bytes)
-	if e.part {
-		b.keeper.partBytes.Add(bytes)
-	}
-}
-
-// remove deletes the entries for which gone is true.
+// remove drops the records for which gone is true.
 func (b *book) remove(gone func(e *entry) bool) {
 	b.recorded = model.Span{}
 	for i := range b.days {
-		b.days[i] = slices.DeleteFunc(b.days[i], func(e entry) bool {
-			if !gone(&e) {
-				if e.record != nil {
-					b.recorded = hull(b.recorded, e.record.day())
-				}
-				return false
-			}
-			b.entries--
-			b.account(&e, -e.bytes())
-			b.filled.Store(nil)
-			return true
-		})
+		e := &b.days[i]
+		if e.record != nil && gone(e) {
+			b.drop(e)
+		} else if e.record != nil {
+			b.recorded = hull(b.recorded, e.record.day())
+		}
 	}
 }
 
-// forget drops the records that have a lane in some time. They are derived again when a question needs them.
+// forget drops the records that have a lane in some time.
 func (b *book) forget(lane int, span model.Span) {
 	for e := range b.each(span) {
 		if e.lanes.Has(lane) {
-			b.set(e, nil)
-			b.filled.Store(nil)
+			b.drop(e)
 		}
 	}
 }
 
 // reset forgets all that rests on facts.
 func (b *book) reset() {
-	b.remove(func(e *entry) bool { return e.record != nil })
+	b.remove(func(*entry) bool { return true })
 	if b.follower != nil {
 		b.follower.Stop()
 	}
@@ -209,7 +162,7 @@ func (b *book) read(ctx context.Context, st *state, m *maker, shard view.Shard, 
 		if q.tick.Load() == 0 {
 			q.tick.Store(ticks.Add(1))
 		}
-		if complete && m.checker.checkAll(st.reached, blockKinds, q.tick.Load(), b.keeper.now()) {
+		if complete && m.checker.checkAll(st.reached, wholeBlocks, q.tick.Load(), b.keeper.now()) {
 			st.records = st.reached[len(st.reached)-int(q.Whole(model.Day).Length()/model.Day):]
 			return nil
 		}
@@ -302,11 +255,11 @@ func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking
 		var r *record
 		alive := both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
 		if !isEmpty(alive) {
-			r = b.find(midnight, alive, now).record
-			if !r.usable() {
-				r, lacking = nil, lacking+1
+			e := b.lookUp(midnight, alive)
+			if e == nil {
+				lacking++
 			} else {
-				vector.PrefetchAt(&r.lists)
+				r, e.used = e.record, now
 			}
 		}
 		st.reached = append(st.reached, r)
@@ -331,7 +284,7 @@ func (b *book) derive(st *state, m *maker, lanes Lanes, days model.Span, declare
 				b.roster.exclude(m.unfit)
 				return errUnserved
 			}
-			b.set(b.find(midnight, alive, b.keeper.now()), r)
+			b.set(r)
 			b.keeper.derived.Add(1)
 			st.reached[i], left = r, left-1
 		}
@@ -438,9 +391,14 @@ func (b *book) patch(m *maker) error {
 		r, err := m.patch(e.record, m.changes)
 		if err != nil {
 			return err
-		} else if r != e.record {
-			b.set(e, r)
-			b.keeper.patched.Add(1)
+		} else if r == e.record {
+			continue
+		}
+		b.keeper.patched.Add(1)
+		if r == nil {
+			b.drop(e)
+		} else {
+			b.set(r)
 		}
 	}
 	return nil

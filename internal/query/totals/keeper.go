@@ -5,16 +5,16 @@
 // counts for the day. A question needs a look at one hour for each edge of a bucket (cells.go), and gets its reports from
 // the counts (reports.go). Peaks read the slots (curve.go).
 //
-// Records are only in memory. They are derived ahead of questions (warm.go), mostly from the totals and chains of the
-// day's files (derive.go). A slice's book (book.go) follows the store, so a write costs only a note. After its barrier, a
-// question patches the book's records with what has been noted (patch.go), and drops those that a new declaration makes
-// untrue (adopt.go). So a record never gives an answer that the readings would not.
+// Records are derived mostly from the totals and chains of the day's files (derive.go). Those of finished days are stored
+// (settle.go), and used where they lie in a mapped file (stored.go, shelf.go) once their proof holds (proof.go). A slice's book
+// (book.go) follows the store from then on, so a write costs only a note. After its barrier, a question patches the book's
+// records with what has been noted (patch.go), and drops those that a new declaration makes untrue (adopt.go). So a record
+// never gives an answer that the readings would not.
 //
 // Package level answers for all that records do not serve, with the same bits. See journal/running-totals.md.
 package totals
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,9 +42,8 @@ type Keeper struct {
 	Elapsed func() time.Duration
 	books   sync.Map // of *book, by bookKey
 
-	// partBytes is how many of the bytes the parts of slices take.
-	bytes, partBytes, derived, patched, loaded atomic.Int64
-	wishes                                     chan Wish
+	bytes, derived, patched, loaded atomic.Int64
+	wishes                          chan Wish
 	// unsettled is how many shards have stored records that may be behind, or -1 before the first look.
 	unsettled atomic.Int64
 	// swept is when idle records were last looked for.
@@ -74,7 +73,7 @@ const fewestLanes = 4
 
 // Roster returns the roster of the slice of which some sources are selected, or nil if totals do not serve them.
 func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot) *Roster {
-	if k.Memory == 0 || !k.Audit && (len(selected.Sources) < fewestLanes || !selected.Whole && len(selected.Sources) < fewestInParts) {
+	if k.Memory == 0 || !k.Audit && len(selected.Sources) < fewestLanes {
 		return nil
 	}
 	metric := selected.Sources[0].ID.Metric()
@@ -84,7 +83,7 @@ func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot
 	}
 	found, ok := k.books.Load(key)
 	if !ok {
-		if !k.hasRoom(0, true) {
+		if !k.hasRoom(0) {
 			return nil
 		}
 		b := &book{keeper: k, latch: newLatch()}
@@ -112,11 +111,11 @@ func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot
 
 // bytes returns about the memory that a book needs for a roster, which may be nil, and to follow its sources.
 func (r *Roster) bytes() int64 {
-	const bookBytes, laneBytes = 4096, 160
+	const laneBytes = 160
 	if r == nil {
 		return 0
 	}
-	return bookBytes + laneBytes*int64(len(r.sources))
+	return int64(sizeOf[book]()) + laneBytes*int64(len(r.sources))
 }
 
 // Sheaf is some lanes of a roster that a question adds up.
@@ -128,10 +127,6 @@ type Sheaf struct {
 // Size returns the number of lanes.
 func (s *Sheaf) Size() int { return count(s.Lanes) }
 
-// A record of a part of a slice is derived from readings, which takes as long as several questions about it. So it is made only
-// once it has been asked for so often. Parts may take this share of the memory, and give way to whole slices.
-const askedForParts, shareOfParts = 2, 4
-
 // Admit notes that a question wants a sheaf in a span, and tells whether totals should serve it. It returns how many
 // records must be derived first.
 func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
@@ -142,78 +137,38 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 	if count(s.Lanes) < fewestLanes && !k.Audit || isEmpty(s.Lanes) {
 		return 0, false
 	}
-	k.sweepAfter(sweepEvery, 0, false)
-	asked, span, filled := span, s.Roster.reached(span), b.filled.Load()
-	if s.Lanes == s.Roster.fit && filled != nil && filled.Intersect(span) == span {
+	k.sweepAfter(sweepEvery, 0)
+	days, filled := s.Roster.reached(span), b.filled.Load()
+	switch {
+	case s.Lanes != s.Roster.fit && !isEmpty(without(both(s.Roster.fit, s.Roster.aliveIn(days)), s.Lanes)):
+		return 0, false // a record has all the lanes that are alive
+	case filled != nil && filled.Intersect(days) == days:
+		return 0, true
+	case !b.latch.try(): // another question is deriving or patching
 		return 0, true
 	}
-	whole := k.Audit || isEmpty(without(both(s.Roster.fit, s.Roster.aliveIn(span)), s.Lanes))
-	if !whole && (span.Length() > longestForParts || count(s.Lanes) < fewestInParts) {
-		return 0, false
-	}
-	if !b.latch.try() { // another question is deriving or patching
-		return 0, whole
-	}
-	lacking, ok = b.demand(s, span, whole, now)
+	lacking, ok = b.lacking(s.Roster, days), !b.closed
 	b.latch.release()
-	ok = ok && (lacking == 0 || k.hasRoom(int64(lacking)*s.Roster.recordBytes(), whole))
-	if ok && whole && !b.missed.Load() { // most are likely to be stored
-		return min(lacking, mostInQuestion), true
+	if !b.missed.Load() { // most are likely to be stored
+		lacking = min(lacking, mostInQuestion)
 	}
+	ok = ok && (lacking == 0 || k.hasRoom(int64(lacking)*s.Roster.recordBytes()))
 	if ok && lacking > mostInQuestion && !k.Audit {
-		k.wish(s, asked)
+		k.wish(s, span)
 		return lacking, false
 	}
 	return lacking, ok
 }
 
-// A part gets records only for so long a range, and with so many lanes. Others would take all the memory.
-const longestForParts, fewestInParts = 9 * model.Day, 8
-
-// demand counts that the lacking records of a sheaf have been asked for. It returns their number, and whether all are due.
-func (b *book) demand(s Sheaf, days model.Span, whole bool, now int64) (lacking int, due bool) {
-	due = !b.closed
-	for midnight := days.From; midnight < days.To && !b.closed; midnight += model.Day {
-		alive := both(s.Lanes, s.Roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
-		if isEmpty(alive) {
-			continue
-		}
-		e := b.lookUp(midnight, alive, now)
-		if e == nil && !whole && b.keeper.fits(entryBytes, false) {
-			b.makeWay(midnight)
-			e = b.find(midnight, alive, now)
-			b.makePart(e)
-		}
-		if e == nil || e.record == nil {
-			lacking++
-			due = (whole || e != nil && e.ask() >= askedForParts) && due
+// lacking returns how many records of a roster the book lacks in some days.
+func (b *book) lacking(r *Roster, days model.Span) (n int) {
+	for midnight := days.From; midnight < days.To; midnight += model.Day {
+		alive := both(r.fit, r.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
+		if !isEmpty(alive) && b.lookUp(midnight, alive) == nil {
+			n++
 		}
 	}
-	return lacking, due
-}
-
-// makeWay keeps few parts of a day waiting for records, since lists of machines give ever new ones. The least wanted goes.
-func (b *book) makeWay(midnight int64) {
-	const mostWaiting = 32
-	entries, waiting, least := b.entriesOf(midnight), 0, -1
-	for i := range *entries {
-		e := &(*entries)[i]
-		if e.part && e.record == nil {
-			waiting++
-			if least < 0 || e.asked < (*entries)[least].asked {
-				least = i
-			}
-		}
-	}
-	if waiting >= mostWaiting {
-		b.account(&(*entries)[least], -entryBytes)
-		*entries, b.entries = slices.Delete(*entries, least, least+1), b.entries-1
-	}
-}
-
-func (e *entry) ask() int32 {
-	e.asked++
-	return e.asked
+	return n
 }
 
 // recordBytes guesses the memory of a record.

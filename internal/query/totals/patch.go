@@ -40,7 +40,7 @@ func (m *maker) patch(old *record, changes []view.Change) (*record, error) {
 	}
 	if work == 0 {
 		return old, nil
-	} else if work > mostPatched || !m.checker.checkAll([]*record{old}, blockKinds, ticks.Add(1), m.roster.book.keeper.now()) {
+	} else if work > mostPatched || !m.checker.checkAll([]*record{old}, allBlocks, ticks.Add(1), m.roster.book.keeper.now()) {
 		return nil, nil
 	}
 	r := newRecord(old.lists)

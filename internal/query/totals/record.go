@@ -294,9 +294,12 @@ func sumCodes(codes []byte, width uint8, i, j int) (sum int64) {
 	return sum
 }
 
-// bytes returns the record's memory. It counts the cast as if a few records shared it.
+// bytes returns the memory of a record, which may be nil. It counts the cast as if a few records shared it.
 func (r *record) bytes() int64 {
 	const sharing = 4
+	if r == nil {
+		return 0
+	}
 	own := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts) + 6*cap(r.silences)
 	own += int(unsafe.Sizeof(*r.hours))
 	if r.place != nil {

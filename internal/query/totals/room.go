@@ -3,62 +3,45 @@ package totals
 import (
 	"maps"
 	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // All in seconds. A record that has not been used for idleAfter goes. While memory is short, so do those that have not been
 // used for displacedAfter. Younger ones stay, so that questions which need more than fits do not displace each other's.
 const sweepEvery, sweepWhileFull, idleAfter, displacedAfter = 60, 2, 6 * 3600, 120
 
-// fits tells whether there is memory for so many more bytes of whole slices, or of parts.
-func (k *Keeper) fits(bytes int64, whole bool) bool { return k.excess(bytes, whole) <= 0 }
-
-func (k *Keeper) excess(bytes int64, whole bool) int64 {
-	excess := k.bytes.Load() + bytes - k.Memory
-	if whole {
-		return excess
-	}
-	return max(excess, k.partBytes.Load()+bytes-k.Memory/shareOfParts)
-}
+// fits tells whether there is memory for so many more bytes.
+func (k *Keeper) fits(bytes int64) bool { return k.bytes.Load()+bytes <= k.Memory }
 
 // hasRoom is fits, and otherwise has room made for the next question.
-func (k *Keeper) hasRoom(bytes int64, whole bool) bool {
-	fits := k.fits(bytes, whole)
+func (k *Keeper) hasRoom(bytes int64) bool {
+	fits := k.fits(bytes)
 	if !fits {
-		k.sweepAfter(sweepWhileFull, bytes+k.Memory/32, whole)
+		k.sweepAfter(sweepWhileFull, bytes+k.Memory/32)
 	}
 	return fits
 }
 
 // sweepAfter begins to make some room, unless the last sweep was less than some seconds ago.
-func (k *Keeper) sweepAfter(pause, room int64, forWhole bool) {
+func (k *Keeper) sweepAfter(pause, room int64) {
 	now, last := k.now(), k.swept.Load()
 	if now-last >= pause && k.swept.CompareAndSwap(last, now) {
-		go k.makeRoom(now, room, forWhole)
+		go k.makeRoom(now, room)
 	}
 }
 
 // makeRoom drops the idle records. If it must, it then drops the records that were used longest ago.
-func (k *Keeper) makeRoom(now, room int64, forWhole bool) {
-	k.sweep(now-idleAfter, func(e *entry) int64 { return e.used })
-	excess := k.excess(room, forWhole)
+func (k *Keeper) makeRoom(now, room int64) {
+	k.sweep(now - idleAfter)
+	excess := k.bytes.Load() + room - k.Memory
 	if excess <= 0 || room == 0 {
 		return
 	}
-	lastUse := func(e *entry) int64 {
-		switch {
-		case e.part && forWhole:
-			return e.used - displacedAfter - 1
-		case !e.part && !forWhole:
-			return now
-		}
-		return e.used
-	}
 	bytes := map[int64]int64{} // by the second of their last use
 	k.eachBook(func(_ any, b *book) {
-		for _, entries := range &b.days {
-			for i := range entries {
-				bytes[lastUse(&entries[i])] += entries[i].bytes()
-			}
+		for e := range b.each(model.Always) {
+			bytes[e.used] += e.bytes()
 		}
 	})
 	before := now - idleAfter
@@ -67,17 +50,17 @@ func (k *Keeper) makeRoom(now, room int64, forWhole bool) {
 			before, excess = second+1, excess-bytes[second]
 		}
 	}
-	k.sweep(before, lastUse)
+	k.sweep(before)
 }
 
 // sweep drops the records whose last use was before some time, and those of the books that have lost track. It closes idle books.
-func (k *Keeper) sweep(before int64, lastUse func(*entry) int64) {
+func (k *Keeper) sweep(before int64) {
 	k.eachBook(func(key any, b *book) {
 		if b.follower != nil && b.follower.Lost() {
 			b.reset()
 		}
-		b.remove(func(e *entry) bool { return lastUse(e) < before })
-		if b.entries == 0 && b.used.Load() < k.now()-displacedAfter && !b.closed {
+		b.remove(func(e *entry) bool { return e.used < before || !e.usable() })
+		if b.recorded.Empty() && b.used.Load() < k.now()-displacedAfter && !b.closed {
 			k.close(key, b)
 		}
 	})
@@ -100,7 +83,6 @@ func (k *Keeper) Forget() { k.eachBook(k.close) }
 
 // close takes a book away. The caller has its latch.
 func (k *Keeper) close(key any, b *book) {
-	b.remove(func(*entry) bool { return true })
 	b.reset()
 	b.closed = true
 	k.bytes.Add(-b.planned.Load().bytes())

@@ -146,7 +146,7 @@ func (s *Settling) gatherFit(w *Worker, r *Roster, old *shelf, days model.Span) 
 	for i, own := range old.recordsOf(&c, proofs, limits) {
 		records[i] = own
 	}
-	if !w.checker.checkAll(records, blockKinds, ticks.Add(1), keeper.now()) {
+	if !w.checker.checkAll(records, allBlocks, ticks.Add(1), keeper.now()) {
 		clear(records)
 	}
 	var neighbour *record
@@ -178,5 +178,5 @@ func (b *book) release(days []int64) {
 		return
 	}
 	defer b.latch.release()
-	b.remove(func(e *entry) bool { return !e.part && slices.Contains(days, e.day) })
+	b.remove(func(e *entry) bool { return slices.Contains(days, e.day) })
 }

@@ -142,12 +142,12 @@ func (c *checker) forget() {
 	c.due = c.due[:0]
 }
 
-// checkAll checks some kinds of block of some records, from the first kind on.
-func (c *checker) checkAll(records []*record, kinds int, tick uint64, now int64) (sound bool) {
+// checkAll checks some kinds of block of some records.
+func (c *checker) checkAll(records []*record, kinds blockSet, tick uint64, now int64) (sound bool) {
 	sound = true
-	for kind := range kinds {
-		for _, r := range records {
-			sound = c.want(r, kind, tick, now) && sound
+	for kind := range blockKinds {
+		for i := 0; i < len(records) && kinds>>kind&1 != 0; i++ {
+			sound = c.want(records[i], kind, tick, now) && sound
 		}
 	}
 	if !sound {
@@ -186,7 +186,7 @@ func (b *book) load(st *state, m *maker, lanes Lanes, days model.Span, q *Questi
 		}
 		for i, r := range f.recordsOf(&c, proofs, b.limits) {
 			if records[i] == nil {
-				b.set(b.find(r.midnight, r.lanes, b.keeper.now()), r)
+				b.set(r)
 				b.keeper.loaded.Add(1)
 			}
 		}

@@ -33,6 +33,12 @@ const (
 	blockKinds
 )
 
+// blockSet has a bit for each of some kinds.
+type blockSet uint8
+
+// wholeBlocks is all that a question about whole slices may read.
+const allBlocks, wholeBlocks blockSet = 1<<blockKinds - 1, 1<<figuresBlock | 1<<slotsBlock
+
 // column is one of a record's lists.
 type column struct {
 	block int

@@ -53,7 +53,7 @@ func (w *Wish) Drop() {
 }
 
 // HasSpareRoom tells whether there is memory for records that no question has asked for.
-func (k *Keeper) HasSpareRoom() bool { return k.fits(k.Memory/8, true) }
+func (k *Keeper) HasSpareRoom() bool { return k.fits(k.Memory / 8) }
 
 // Foresee returns a wish for the stored records of all the fit lanes of a roster, in the kept part of some days.
 func (r *Roster) Foresee(days model.Span) (_ Wish, ok bool) {
@@ -66,7 +66,7 @@ func (w *Worker) Fill(ctx context.Context, shard view.Shard, wish *Wish, declare
 	defer wish.Drop()
 	defer w.Close()
 	b := wish.Roster.book
-	if !b.keeper.fits(0, true) || !wish.asked && !b.keeper.HasSpareRoom() {
+	if !b.keeper.fits(0) || !wish.asked && !b.keeper.HasSpareRoom() {
 		return nil
 	}
 	b.used.Store(b.keeper.now())
