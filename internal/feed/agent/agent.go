@@ -101,6 +101,7 @@ func (a *Agent) glance() time.Duration { return min(time.Second, a.pace().Std()/
 func (a *Agent) Announce(t int64) {
 	// If the spool cannot be written, the first tick says so.
 	_ = a.Spool.Remark(func(tx *spool.Tx) {
+		tx.Expect(t)
 		for _, collector := range a.streams() {
 			if source, err := a.source(tx, collector); err == nil && (source.Epoch == 0 || source.Moved()) {
 				tx.Restart(source, t)

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -305,6 +306,22 @@ func (s *scraper) expectUnder(gpu, want string) {
 }
 
 var relabellings = map[string]func(*scraper){
+	"a slot begins while a starting agent waits for the archive's time": func(s *scraper) {
+		s.labelled("a100")
+		s.scrape("load 1")
+		s.Link.Down.Store(true)
+		first := s.nextTick()
+		time.Sleep(time.Until(time.UnixMilli(first - 200)))
+		s.flags = func(cfg *spool.Config) { cfg.Labels = map[string]string{"gpu": "l4"} }
+		s.prepare("stream", "load")
+		twoTicks, stop := context.WithTimeout(s.Context(), 2*scrapePeriod*time.Millisecond)
+		defer stop()
+		s.page, s.times = "load 2", append(s.times, first, first+scrapePeriod)
+		s.agent.Run(twoTicks)
+		s.Link.Down.Store(false)
+		s.expectUnder("l4", "-22")
+		s.expectTotalsOf("jobs", `{gpu="l4"}`, "-", "7", "7")
+	},
 	"labels that change before a planned end get a stand-in": func(s *scraper) {
 		s.doomArchive()
 		s.labelled("a100")

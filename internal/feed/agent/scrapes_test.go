@@ -69,6 +69,12 @@ func (s *scraper) must(err error) {
 
 // start starts the agent anew, with some selectors. The word "stream" stands for a collector of jobs.
 func (s *scraper) start(specs ...string) {
+	s.prepare(specs...)
+	s.agent.Announce(s.nextTick())
+}
+
+// prepare does what start does, but leaves the agent to announce itself when it runs.
+func (s *scraper) prepare(specs ...string) {
 	if s.spool != nil {
 		s.spool.Stop()
 	}
@@ -103,7 +109,6 @@ func (s *scraper) start(specs ...string) {
 	s.spool = feedtest.Forward(s, cfg, s.Writer)
 	exporter.KeepNames(s.agent.Exporters, s.spool.Spool)
 	s.agent.Spool = s.spool.Spool
-	s.agent.Announce(s.nextTick())
 }
 
 func (s *scraper) nextTick() int64 {

@@ -117,7 +117,7 @@ func (tx *Tx) noteSpells() {
 		case !s.cfg.OwnMachine && isFirst && source.first != 0: // its samples may wait for their sum
 			next.from = max(source.first, model.Ceil(s.flagsSince, int64(source.Period)))
 		case s.cfg.OwnMachine || isFirst:
-			next.from = max(source.firstSlotAfter(tx.began), tx.before[source].Next)
+			next.from = max(tx.comingSlot(source), tx.before[source].Next)
 		case source.has(unsaved) && source.reach() > max(source.Next, s.flagsSince): // a hole needs the right labels too
 			next.from = source.Tick(source.reach() - 1)
 		case source.isLive() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels || s.hasOlderSpell(source)):
@@ -133,6 +133,15 @@ func (tx *Tx) noteSpells() {
 		}
 		source.spells, s.unsettled[source] = append(slices.Clip(source.spells), *next), true
 	}
+}
+
+// Expect says that the next readings will have time t, whose slot may have begun already.
+func (tx *Tx) Expect(t int64) { tx.expected = t }
+
+// comingSlot returns the first slot in which a source can take a reading after the transaction.
+func (tx *Tx) comingSlot(source *Source) int64 {
+	next := source.firstSlotAfter(tx.began)
+	return min(next, source.Tick(cmp.Or(tx.expected, next)))
 }
 
 // slotsUsed returns how far each machine's sources had come before the transaction, by the caller's name.

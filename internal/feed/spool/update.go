@@ -29,6 +29,8 @@ type Tx struct {
 	began   time.Time
 	before  map[*Source]Source
 	entries []entry
+	// expected is what [Tx.Expect] was told, or 0.
+	expected int64
 	// families is set once a caller has asked for one.
 	families map[string][]*Source
 	// err, if set, keeps it from being stored.
