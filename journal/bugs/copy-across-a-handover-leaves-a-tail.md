@@ -5,8 +5,9 @@
 **Showed as.** A relay's metric went from a plain stream to `--series`, along with two new metrics. A copy with the new flags then covered the earlier time.
 It left `NAME@left-out` as a tail there. Totals of the first metric became incomplete, though its stream had every reading.
 
-**Cause,** from the listing alone. The copy takes all three for metrics that the target lacks in the earlier term, and does not see that a stream answers for one. The archive probably refuses that declaration, and the tail then stands for all three.
+**Cause.** The copy puts the three metrics into an addition, which closes with an empty scrape one slot after its time. A new target left a metric to a stream only if that lasted as long as the target.
+This stream ended one slot earlier, so the archive refused the addition for counting the metric twice, and a tail stood for all three.
 
-**Open.** No fix was tried. The copy could leave a metric out of a term in which a stream has it.
+**Fix** (`movein/added.go`). An addition leaves out each metric for which a stream answers in all the time that it copies. If the stream covers only a part of that, the copy is still refused, and leaves the tail.
 
-**Test.** `testdata/open/copy-across-a-handover-leaves-a-tail.list`.
+**Test.** `testdata/copy-across-a-handover-leaves-a-tail.list`.

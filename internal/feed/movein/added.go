@@ -145,10 +145,27 @@ func (j *job) add(ctx context.Context, o *outlet, to *home, rules []client.Rule,
 		whole.To = min(span.To, term.To)
 	}
 	for some := range slices.Chunk(rules, scrape.MaxRules) {
-		stream.Target = &client.Target{Labels: o.stream.Target.Labels, Profile: some}
+		stream.Target = &client.Target{Labels: o.stream.Target.Labels, Profile: some, LeftOut: m.streamsThroughout(some, span)}
 		m.cover(m.unusedName(to.name+wire.AddedInfix, span.To), stream, whole, whole.To != model.Forever)
 	}
 	return nil
+}
+
+// streamsThroughout returns the metrics of some rules for which a plain stream answers in all of a span. [machine.keepApart] would miss
+// one that ends with the span, before the addition's closing slot.
+func (m *machine) streamsThroughout(rules []client.Rule, span model.Span) (metrics []string) {
+	lives := map[string][]model.Span{}
+	for _, h := range homesIn(m.terms) {
+		if h.Target == nil {
+			lives[h.name] = append(lives[h.name], h.span)
+		}
+	}
+	for _, rule := range rules {
+		if lives[rule.Metric] != nil && len(model.Subtract([]model.Span{span}, model.Union(lives[rule.Metric], math.MaxInt))) == 0 {
+			metrics = append(metrics, rule.Metric)
+		}
+	}
+	return slices.Clip(metrics) // each term may add its own
 }
 
 // termAt returns the index of the last of some terms that had begun by time t.
