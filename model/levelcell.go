@@ -207,7 +207,6 @@ func (r *LevelRow) weigh(st *Stretch, period int64, in Span) exact.Sum {
 // Finish turns the cells of a whole group into its result. Start is the earliest of its sources: time
 // before that has no level. If the row has no areas, reduce gives the figures for a cell's span.
 func (r *LevelRow) Finish(start int64, reduce func(cell int, _ Span) Figures) {
-
 	for i := range r.Cells {
 		c, span := &r.Cells[i], r.Bucket(i).Intersect(Span{start, Forever})
 		switch {
@@ -218,8 +217,26 @@ func (r *LevelRow) Finish(start int64, reduce func(cell int, _ Span) Figures) {
 		default:
 			c.Figures = r.Areas[i].over(r.Then.Divisor(span.Length()), r.Bare)
 		}
-		if c.Figures = c.final(); c.Missing > 0 && !c.Seen {
-			c.Observed = math.NaN()
-		}
+		c.finish()
+	}
+}
+
+// FinishGiven is Finish for cells that have been given their figures.
+func (r *LevelRow) FinishGiven(start int64) {
+	for i := 0; i < len(r.Cells) && r.Bucket(i).To <= start; i++ {
+		r.Cells[i].Figures = NoFigures
+	}
+	for i := range r.Cells {
+		r.Cells[i].finish()
+	}
+}
+
+func (c *LevelCell) finish() {
+	c.Observed, c.Lower, c.Upper = c.Observed+0, c.Lower+0, c.Upper+0
+	if c.Lower > math.MaxFloat64 || c.Upper < -math.MaxFloat64 {
+		c.Figures = c.final()
+	}
+	if !c.Seen && c.Missing > 0 {
+		c.Observed = math.NaN()
 	}
 }

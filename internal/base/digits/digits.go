@@ -69,19 +69,30 @@ func AppendInts(b []byte, numbers []int64) []byte {
 	}
 	at := len(b)
 	b = Reserve(b, len(numbers)*(bits.Len64(uint64(all))/3+2)+Room)
-	if uint64(all) < Small { // as most columns of absent readings are
-		for _, n := range numbers {
-			at = PutSmall(b, at, n) + 1
+	if all == 0 { // as most columns of absent readings are
+		const zeros = "0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,"
+		for i := range (2*len(numbers) + len(zeros) - 1) / len(zeros) {
+			copy(b[at+i*len(zeros):], zeros)
+		}
+		return b[:at+2*len(numbers)]
+	}
+	for len(numbers) > 0 {
+		if accelerated {
+			bytes, taken := intsKernel(&b[at], &numbers[0], len(numbers))
+			at, numbers = at+bytes, numbers[taken:]
+		}
+		some := numbers[:min(len(numbers), betweenKernels)]
+		for _, n := range some {
+			at = PutInt(b, at, n) + 1
 			b[at-1] = ','
 		}
-		return b[:at]
-	}
-	for _, n := range numbers {
-		at = PutInt(b, at, n) + 1
-		b[at-1] = ','
+		numbers = numbers[len(some):]
 	}
 	return b[:at]
 }
+
+// betweenKernels is how many numbers are spelled one by one where a kernel has stopped. Those that it does not take mostly come together.
+const betweenKernels = 8
 
 // PutInt writes a whole number.
 func PutInt(b []byte, at int, n int64) int {

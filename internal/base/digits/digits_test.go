@@ -32,6 +32,41 @@ func checkFloat(t *testing.T, f float64) {
 	if got, want := spell(t, PutFloat, f), strconv.FormatFloat(f, format, -1, 64); got != want {
 		t.Fatalf("%b is spelled %s, not %s", f, got, want)
 	}
+	four, own := [...]float64{1.25, 0, 1e7 / 3, 17}, math.Float64bits(f)%4
+	four[own] = f
+	checkList(t, AppendFigures, PutFloat, four[:])
+}
+
+// checkList compares a list with its numbers, spelled one by one.
+func checkList[T any](t *testing.T, appendAll func([]byte, []T) []byte, put func([]byte, int, T) int, list []T) {
+	want := "["
+	for _, v := range list {
+		want += spell(t, put, v) + ","
+	}
+	got := appendAll([]byte("["), list)
+	if string(got) != want {
+		t.Fatalf("%v is spelled %s, not %s", list, got, want)
+	}
+}
+
+func TestListsAreSpelledAsTheirNumbersAre(t *testing.T) {
+	defer func(was bool) { accelerated = was }(accelerated)
+	random, kernels := rand.New(rand.NewPCG(5, 6)), accelerated
+	odd := []float64{math.NaN(), math.Inf(1), math.Inf(-1), math.Copysign(0, -1), -1, 0.25, 1 << 26, 1e8, 1e8 - 1}
+	for round := range 2000 {
+		accelerated = kernels && round%8 > 0
+		figures, size := make([]float64, random.IntN(300)), random.IntN(29)
+		numbers := make([]int64, len(figures))
+		for i := range figures {
+			figures[i] = float64(random.IntN(120<<random.IntN(size+1))) / 120
+			if size > 0 && random.IntN(50) == 0 {
+				figures[i] = odd[random.IntN(len(odd))]
+			}
+			numbers[i] = int64(figures[i])
+		}
+		checkList(t, AppendFigures, PutFloat, figures)
+		checkList(t, AppendInts, PutInt, numbers)
+	}
 }
 
 func TestFloatsAreSpelledAsByStrconv(t *testing.T) {
@@ -82,6 +117,7 @@ func TestWholeNumbersAreSpelledAsByStrconv(t *testing.T) {
 			string(appended) != "x"+want {
 			t.Fatalf("%d is spelled %s, and appended as %s", n, got, appended)
 		}
+		checkList(t, AppendInts, PutInt, []int64{n, 0, n / 2, 7})
 	}
 }
 
@@ -98,6 +134,13 @@ func BenchmarkAverages(b *testing.B) {
 	b.Run("digits", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			PutFloat(text, 0, figures[i%len(figures)])
+		}
+	})
+	b.Run("lists", func(b *testing.B) {
+		const together = 128
+		var list []byte
+		for i := 0; i < b.N; i += together {
+			list = AppendFigures(list[:0], figures[i%len(figures):][:together])
 		}
 	})
 	b.Run("strconv", func(b *testing.B) {

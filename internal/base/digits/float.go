@@ -108,9 +108,17 @@ func AppendFigures(b []byte, figures []float64) []byte {
 	for some := range slices.Chunk(figures, together) {
 		at := len(b)
 		b = Reserve(b, len(some)*longest+Room)
-		for _, f := range some {
-			at = PutFloat(b, at, f) + 1
-			b[at-1] = ','
+		for len(some) > 0 {
+			if accelerated {
+				bytes, taken := figuresKernel(&b[at], &some[0], len(some))
+				at, some = at+bytes, some[taken:]
+			}
+			few := some[:min(len(some), betweenKernels)]
+			for _, f := range few {
+				at = PutFloat(b, at, f) + 1
+				b[at-1] = ','
+			}
+			some = some[len(few):]
 		}
 		b = b[:at]
 	}

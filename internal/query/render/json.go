@@ -1,11 +1,12 @@
 package render
 
 import (
+	"bytes"
 	"encoding/json"
-	"math"
 	"strconv"
 	"strings"
 
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/digits"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -46,14 +47,6 @@ func put(b []byte, at int, text string) int { return len(append(b[:at], text...)
 
 // fieldRoom is enough for a number, with its name and punctuation.
 const fieldRoom = digits.Room + 16
-
-// withRoom returns b with room for a number at b[at].
-func withRoom(b []byte, at int) []byte {
-	if at+digits.Room > cap(b) {
-		b = append(b[:at], make([]byte, digits.Room)...)
-	}
-	return b[:cap(b)]
-}
 
 // closeList ends a list in which every item was followed by a comma.
 func closeList(b []byte) []byte {
@@ -124,54 +117,24 @@ var jsonColumns = [...]string{
 // appendColumns appends some columns of the cells in hand, which may begin and end their series.
 func (s *scratch) appendColumns(b []byte, from, to int, begins, ends bool) []byte {
 	cells := &s.series
+	var observed []byte // the text of those figures, if it has just been made
 	for column := from; column < to; column++ {
 		if begins {
 			b = append(b, jsonColumns[column]...)
 		}
-		switch figures := [...][]float64{cells.Observed, cells.Lower, cells.Upper, 6: cells.Coverage}[column]; {
+		switch figures, start := [...][]float64{cells.Observed, cells.Lower, cells.Upper, 6: cells.Coverage}[column], len(b); {
 		case column >= 3 && column < 6:
 			b = digits.AppendInts(b, [...][]int64{cells.Stored, cells.Missing, cells.InTail}[column-3])
-		case column == 6 || from > 0:
-			b = digits.AppendFigures(b, figures)
-		case column == 0:
-			b = s.appendObserved(b)
+		case observed != nil && bytes.Equal(codec.FloatBytes(figures), codec.FloatBytes(cells.Observed)): // as both bounds of a complete series do
+			b = append(append(b, observed...), ',')
 		default:
-			b = s.appendBounds(b, figures)
+			b = digits.AppendFigures(b, figures)
+			if column == 0 && len(figures) > 0 {
+				observed = b[start : len(b)-1]
+			}
 		}
 		if ends {
 			b = closeList(b)
-		}
-	}
-	return b
-}
-
-// appendObserved is [digits.AppendFigures], and notes where each figure's text lies.
-func (s *scratch) appendObserved(b []byte) []byte {
-	at := len(b)
-	ends := append(s.ends[:0], at)
-	for _, v := range s.series.Observed {
-		b = withRoom(b, at)
-		at = digits.PutFloat(b, at, v)
-		b[at] = ','
-		at++
-		ends = append(ends, at)
-	}
-	s.ends = ends
-	return b[:at]
-}
-
-// appendBounds copies the text of the observed figures wherever the bounds equal them, as in every complete cell.
-func (s *scratch) appendBounds(b []byte, bounds []float64) []byte {
-	same := func(i int) bool { return math.Float64bits(bounds[i]) == math.Float64bits(s.series.Observed[i]) }
-	for first, end := 0, 0; first < len(bounds); first = end {
-		copied := same(first)
-		for end = first + 1; end < len(bounds) && same(end) == copied; {
-			end++
-		}
-		if copied {
-			b = append(append(b, b[s.ends[first]:s.ends[end]-1]...), ',') // the last comma has become a bracket
-		} else {
-			b = digits.AppendFigures(b, bounds[first:end])
 		}
 	}
 	return b

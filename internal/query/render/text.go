@@ -166,7 +166,6 @@ func (t *Text) inTurn(yield func([]byte) bool) {
 // scratch is the memory for making a piece.
 type scratch struct {
 	series wire.Series
-	ends   []int // of the text of each observed figure
 	// openings are looked up together, so that the waits for them overlap.
 	openings [32]string
 	report   wire.Report

@@ -1,6 +1,7 @@
 package subanswer
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -56,11 +57,20 @@ func setFigures(s *wire.Series, i int, f model.Figures) {
 // AppendLevels is AppendCells for a level question.
 func (w *ColumnWriter) AppendLevels(b []byte, cells []model.LevelCell, rounding bool) []byte {
 	s := &w.series
-	resizeColumns(s, len(cells), true, rounding)
+	n := len(cells)
+	resizeColumns(s, n, true, rounding)
+	observed, lower, upper, coverage := s.Observed[:n], s.Lower[:n], s.Upper[:n], s.Coverage[:n]
 	for i := range cells {
 		c := &cells[i]
-		setFigures(s, i, c.Figures)
-		s.Stored[i], s.Missing[i], s.InTail[i], s.Coverage[i] = c.Stored, c.Missing, c.InTail, c.Coverage()
+		observed[i], lower[i], upper[i], coverage[i] = c.Observed, c.Lower, c.Upper, c.Coverage()
+	}
+	stored, missing, inTail := s.Stored[:n], s.Missing[:n], s.InTail[:n]
+	for i := range cells {
+		c := &cells[i]
+		stored[i], missing[i], inTail[i] = c.Stored, c.Missing, c.InTail
+	}
+	for i := range s.Rounding {
+		s.Rounding[i] = cells[i].Rounding
 	}
 	return AppendColumns(b, s)
 }
@@ -77,17 +87,18 @@ func resizeColumns(s *wire.Series, n int, coverage, rounding bool) {
 }
 
 func formOf(s *wire.Series) (form byte) {
-	var counts, inexact uint64
-	for i, stored := range s.Stored {
-		observed, absent := math.Float64bits(s.Observed[i]), uint64(s.Missing[i]|s.InTail[i])
-		counts |= uint64(stored) | absent
-		inexact |= absent | (math.Float64bits(s.Lower[i]) ^ observed) | (math.Float64bits(s.Upper[i]) ^ observed)
-
+	var stored, absent int64
+	missing, inTail := s.Missing[:len(s.Stored)], s.InTail[:len(s.Stored)]
+	for i, n := range s.Stored {
+		stored, absent = stored|n, absent|missing[i]|inTail[i]
 	}
-	if inexact == 0 && !slices.ContainsFunc(s.Coverage, func(share float64) bool { return share != 1 }) {
+	isObserved := func(bounds []float64) bool {
+		return bytes.Equal(codec.FloatBytes(bounds), codec.FloatBytes(s.Observed))
+	}
+	if absent == 0 && isObserved(s.Lower) && isObserved(s.Upper) && !slices.ContainsFunc(s.Coverage, func(share float64) bool { return share != 1 }) {
 		form |= formExact
 	}
-	if counts > math.MaxUint32 {
+	if uint64(stored|absent) > math.MaxUint32 {
 		form |= formWide
 	}
 	if len(s.Coverage) > 0 {
@@ -106,28 +117,31 @@ func AppendColumns(b []byte, s *wire.Series) []byte {
 	for _, rounding := range s.Rounding {
 		b = binary.AppendUvarint(b, uint64(rounding))
 	}
-	b = appendCounts(appendFloats(b, s.Observed), form, s.Stored)
+	b = appendCounts(codec.AppendFloats(b, s.Observed), form, s.Stored)
 	if form&formExact != 0 {
 		return b
 	}
-	b = appendFloats(appendFloats(b, s.Lower), s.Upper)
-	return appendFloats(appendCounts(appendCounts(b, form, s.Missing), form, s.InTail), s.Coverage)
-}
-
-func appendFloats(b []byte, column []float64) []byte {
-	for _, f := range column {
-		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(f))
-	}
-	return b
+	b = codec.AppendFloats(codec.AppendFloats(b, s.Lower), s.Upper)
+	return codec.AppendFloats(appendCounts(appendCounts(b, form, s.Missing), form, s.InTail), s.Coverage)
 }
 
 func appendCounts(b []byte, form byte, column []int64) []byte {
-	for _, n := range column {
-		if form&formWide != 0 {
-			b = binary.LittleEndian.AppendUint64(b, uint64(n))
-		} else {
-			b = binary.LittleEndian.AppendUint32(b, uint32(n))
+	le := binary.LittleEndian
+	if form&formWide != 0 {
+		for _, n := range column {
+			b = le.AppendUint64(b, uint64(n))
 		}
+		return b
+	}
+	b = slices.Grow(b, 4*len(column))
+	for ; len(column) >= 4; column = column[4:] {
+		four := (*[16]byte)(b[len(b) : len(b)+16])
+		le.PutUint64(four[:], uint64(column[0]|column[1]<<32))
+		le.PutUint64(four[8:], uint64(column[2]|column[3]<<32))
+		b = b[:len(b)+16]
+	}
+	for _, n := range column {
+		b = le.AppendUint32(b, uint32(n))
 	}
 	return b
 }
@@ -140,7 +154,7 @@ func ReadColumns(s *wire.Series, n int, data []byte) error {
 	for i := range s.Rounding {
 		s.Rounding[i] = model.Rounding(r.Uvarint())
 	}
-	readFloats(&r, s.Observed)
+	r.Floats(s.Observed)
 	readCounts(&r, form, s.Stored)
 	if form&formExact != 0 {
 		copy(s.Lower, s.Observed)
@@ -151,22 +165,16 @@ func ReadColumns(s *wire.Series, n int, data []byte) error {
 			s.Coverage[i] = 1
 		}
 	} else {
-		readFloats(&r, s.Lower)
-		readFloats(&r, s.Upper)
+		r.Floats(s.Lower)
+		r.Floats(s.Upper)
 		readCounts(&r, form, s.Missing)
 		readCounts(&r, form, s.InTail)
-		readFloats(&r, s.Coverage)
+		r.Floats(s.Coverage)
 	}
 	if len(r.B) > 0 {
 		r.Fail()
 	}
 	return r.Err()
-}
-
-func readFloats(r *codec.Reader, column []float64) {
-	for i, b := 0, r.Bytes(8*len(column)); len(b) >= 8; i, b = i+1, b[8:] {
-		column[i] = math.Float64frombits(binary.LittleEndian.Uint64(b))
-	}
 }
 
 func readCounts(r *codec.Reader, form byte, column []int64) {
@@ -176,8 +184,12 @@ func readCounts(r *codec.Reader, form byte, column []int64) {
 		}
 		return
 	}
-	for i, b := 0, r.Bytes(4*len(column)); len(b) >= 4; i, b = i+1, b[4:] {
-		column[i] = int64(binary.LittleEndian.Uint32(b))
+	b, le := r.Bytes(4*len(column)), binary.LittleEndian
+	for ; len(b) >= 16 && len(column) >= 4; b, column = b[16:], column[4:] {
+		column[0], column[1], column[2], column[3] = int64(le.Uint32(b)), int64(le.Uint32(b[4:])), int64(le.Uint32(b[8:])), int64(le.Uint32(b[12:]))
+	}
+	for i := range len(b) / 4 {
+		column[i] = int64(le.Uint32(b[4*i:]))
 	}
 }
 

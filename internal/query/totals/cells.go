@@ -12,7 +12,7 @@ import (
 // adder adds up records at the edges of a plan. It reuses its memory.
 type adder struct {
 	*plan
-	scale
+	extent
 	values bool // are wanted, and not only counts
 
 	// at has the sums of each edge. In an hour with several edges, those are left to settle: what lies before the slot of an
@@ -52,8 +52,8 @@ func (s *phaseSets) set(c *cast, offset int32) {
 // doubt is a lane's reading in the row of an edge.
 type doubt struct{ lane, edge int }
 
-func (a *adder) reset(p *plan, s scale, values bool) {
-	a.plan, a.scale, a.values = p, s, values
+func (a *adder) reset(p *plan, e extent, values bool) {
+	a.plan, a.extent, a.values = p, e, values
 	a.at, a.phases = zeroed(a.at, len(p.edges)), zeroed(a.phases, p.phases)
 }
 
@@ -297,80 +297,124 @@ func (a *adder) settle() {
 // addTo adds all that has been added up to a share. With finish, it is all that the share gets, and no rounding is asked for.
 func (a *adder) addTo(share *level.Share, finish bool) {
 	a.settle()
-	rowSlots, power, unit := a.width/a.period, exact.Power(a.places), float64(int64(1)<<a.shift)
-	finish = finish && a.values && share.Then == model.ThenAvg
-	for i, b := range a.buckets {
-		from, to, earlier, later := &a.edges[b.from], &a.edges[b.to], &a.at[b.from], &a.at[b.to]
-		first, last := &earlier.within, &later.within
-		head, tail := int64(from.offset), int64(to.offset)
-		cut := min(tail, 1)
-
-		// These are the slots from that of the first edge to before that of the second.
-		inner := tallies{later.before.missing - earlier.before.missing, later.before.lacking - earlier.before.lacking, later.before.dark - earlier.before.dark}
-		inGaps, inTails := halves(inner.missing + cut*last.missing)
-		dark, all := halves(inner.dark + cut*last.dark)
-		holed, present := inner.presence()
-		firstHoled, firstPresent := first.presence()
-		lastHoled, lastPresent := last.presence()
-		if rowSlots > 1 {
-			present = (present + int64(from.slotInRow)*firstPresent - int64(to.slotInRow)*lastPresent) / rowSlots
-		}
-		c := &share.Cells[i]
-		c.Stored += present + later.early - earlier.early
-		c.Missing, c.InTail, c.Seen = c.Missing+inGaps+inTails, c.InTail+inTails, c.Seen || all > dark
-		c.Holed += holed*a.period + lastHoled*tail - firstHoled*head
-		if !a.values {
-			continue
-		}
-		if share.Then == model.ThenLast {
+	a.addCounts(share.Cells)
+	switch {
+	case !a.values:
+	case share.Then == model.ThenLast:
+		for i, b := range a.buckets {
 			in := &a.at[b.last].within
 			a.addArea(&share.Areas[i], in.unbounded, a.sum(in.level), a.sum(in.observed), a.sum(in.lower), a.sum(in.upper))
-			continue
 		}
-		sure := area{later.before.level - earlier.before.level, last.level*tail - first.level*head}
-		observed := area{later.before.observed - earlier.before.observed, last.observed*tail - first.observed*head}
-		lower := area{later.before.lower - earlier.before.lower, last.lower*tail - first.lower*head}
-		upper := area{later.before.upper - earlier.before.upper, last.upper*tail - first.upper*head}
-		unbounded := later.before.unbounded - earlier.before.unbounded + cut*last.unbounded
-		if !finish {
-			a.addArea(&share.Areas[i], unbounded, a.exactly(sure), a.exactly(observed), a.exactly(lower), a.exactly(upper))
-			continue
+	case finish && share.Then == model.ThenAvg:
+		a.giveMeans(share)
+	default:
+		var areas bucketAreas
+		for i, b := range a.buckets {
+			a.areasOf(&areas, b)
+			a.addArea(&share.Areas[i], areas.unbounded, a.exactly(areas.sure), a.exactly(areas.observed), a.exactly(areas.lower), a.exactly(areas.upper))
 		}
-		length := share.Bucket(i).Intersect(model.Span{From: share.Start, To: model.Forever}).Length()
-		mean := func(more area) float64 {
-			whole, divisor := area{sure.slots + more.slots, sure.rest + more.rest}, float64(length)*power
-			if n := float64(whole.slots) * float64(a.period); math.Abs(n)+math.Abs(float64(whole.rest)) < 1<<52 && divisor < 1<<52 {
-				return (n + float64(whole.rest)) / divisor * unit // both sides are exact, so this rounds once
+	}
+}
+
+// addCounts adds the counts of each bucket to its cell.
+func (a *adder) addCounts(cells []model.LevelCell) {
+	rowSlots, period, edges, at := a.width/a.period, a.period, a.edges, a.at[:len(a.edges)]
+	for i, b := range a.buckets {
+		from, to, earlier, later, c := &edges[b.from], &edges[b.to], &at[b.from], &at[b.to], &cells[i]
+		// These are the slots from that of the first edge to before that of the second.
+		inner := tallies{later.before.missing - earlier.before.missing, later.before.lacking - earlier.before.lacking, later.before.dark - earlier.before.dark}
+		holed, present := inner.presence()
+		holed *= period
+		if from.inRow|to.inRow != 0 {
+			firstHoled, firstPresent := earlier.within.presence()
+			lastHoled, lastPresent := later.within.presence()
+			holed += lastHoled*int64(to.offset) - firstHoled*int64(from.offset)
+			present += int64(from.slotInRow)*firstPresent - int64(to.slotInRow)*lastPresent
+			if to.offset > 0 {
+				inner.missing, inner.dark = inner.missing+later.within.missing, inner.dark+later.within.dark
 			}
-			mean, _ := a.exactly(whole).Over(max(length, 1))
-			return mean
 		}
-		c.Lower = mean(area{})
-		c.Observed, c.Upper = c.Lower, c.Lower
-		if observed != (area{}) {
-			c.Observed = mean(observed)
+		if rowSlots > 1 {
+			present /= rowSlots
 		}
-		if lower != (area{}) {
-			c.Lower = mean(lower)
-		}
-		if upper != (area{}) {
-			c.Upper = mean(upper)
-		}
-		below, above := halves(unbounded)
-		if below > 0 {
-			c.Lower = math.Inf(-1)
-		}
-		if above > 0 {
-			c.Upper = math.Inf(1)
+		inGaps, inTails := halves(inner.missing)
+		dark, all := halves(inner.dark)
+		c.Stored += present + later.early - earlier.early
+		c.Missing, c.InTail, c.Holed = c.Missing+inGaps+inTails, c.InTail+inTails, c.Holed+holed
+		if all > dark {
+			c.Seen = true
 		}
 	}
-	if finish {
-		share.KeepFigures()
+}
+
+// bucketAreas has the [sums] of a bucket's time.
+type bucketAreas struct {
+	sure, observed, lower, upper area
+	unbounded                    pair
+}
+
+func (a *adder) areasOf(areas *bucketAreas, b bucket) {
+	earlier, later := &a.at[b.from], &a.at[b.to]
+	first, last := &earlier.within, &later.within
+	head, tail := int64(a.edges[b.from].offset), int64(a.edges[b.to].offset)
+	areas.sure = area{later.before.level - earlier.before.level, last.level*tail - first.level*head}
+	areas.observed = area{later.before.observed - earlier.before.observed, last.observed*tail - first.observed*head}
+	areas.lower = area{later.before.lower - earlier.before.lower, last.lower*tail - first.lower*head}
+	areas.upper = area{later.before.upper - earlier.before.upper, last.upper*tail - first.upper*head}
+	areas.unbounded = later.before.unbounded - earlier.before.unbounded + min(tail, 1)*last.unbounded
+}
+
+// giveMeans gives the cells of a share their means.
+func (a *adder) giveMeans(share *level.Share) {
+	period, power, unit := a.period, exact.Power(a.places), a.unit()
+	longest := float64(a.bucketSlots * period)
+	// Both sides of each division are then exact, so it rounds once.
+	inFloats := 2*a.size*longest < 1<<52 && longest*power < 1<<52
+	var areas bucketAreas
+	for i, b := range a.buckets {
+		a.areasOf(&areas, b)
+		c, length := &share.Cells[i], max(share.Bucket(i).Intersect(model.Span{From: share.Start, To: model.Forever}).Length(), 1)
+		if inFloats {
+			sure, divisor := areas.sure.in(period), float64(length)*power
+			c.Upper = float64(sure+areas.upper.in(period)) / divisor * unit
+			c.Lower = float64(sure+areas.lower.in(period)) / divisor * unit
+			c.Observed = c.Lower
+			if areas.observed != areas.lower {
+				c.Observed = float64(sure+areas.observed.in(period)) / divisor * unit
+			}
+		} else {
+			c.Upper, c.Lower = a.mean(areas.sure, areas.upper, length), a.mean(areas.sure, areas.lower, length)
+			c.Observed = c.Lower
+			if areas.observed != areas.lower {
+				c.Observed = a.mean(areas.sure, areas.observed, length)
+			}
+		}
+		below, above := halves(areas.unbounded)
+		c.Lower += belowAll[min(below, 1)&1]
+		c.Upper -= belowAll[min(above, 1)&1]
 	}
+	share.KeepFigures()
+}
+
+// belowAll spares a branch that nothing predicts.
+var belowAll = [2]float64{0, math.Inf(-1)}
+
+// mean returns the mean of two areas together, over some length.
+func (a *adder) mean(sure, more area, length int64) float64 {
+	whole, divisor := area{sure.slots + more.slots, sure.rest + more.rest}, float64(length)*exact.Power(a.places)
+	n := float64(whole.slots) * float64(a.period)
+	if math.Abs(n)+math.Abs(float64(whole.rest)) < 1<<52 && divisor < 1<<52 {
+		return (n + float64(whole.rest)) / divisor * a.unit()
+	}
+	mean, _ := a.exactly(whole).Over(length)
+	return mean
 }
 
 // area is some units that last a slot each, and some that last a millisecond.
 type area struct{ slots, rest int64 }
+
+// in returns the area in units times milliseconds, given a slot's length.
+func (x area) in(period int64) int64 { return x.slots*period + x.rest }
 
 // presence returns the slots that lie in holes, and those whose rows have a reading.
 func (t *tallies) presence() (holed, present int64) {

@@ -308,7 +308,7 @@ func (w *Worker) Forget() {
 // addTogether adds sheaves that have one plan, and fit the words of an adder with some extent.
 func (w *Worker) addTogether(q *Question, p *plan, e extent, sheaves []waiting, share *level.Share, finish bool) error {
 	a, days := &w.adder, int(q.Whole(model.Day).Length()/model.Day)
-	a.reset(p, e.scale, q.additive())
+	a.reset(p, e, q.additive())
 	records := w.records[sheaves[0].first:][:days*len(sheaves)]
 	for i := range sheaves {
 		a.addSheaf(records[i*days:][:days], records[(i+1)*days:min((i+2)*days, len(records))])
