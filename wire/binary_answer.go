@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -109,17 +110,25 @@ func AppendReport(b []byte, r *Report) []byte {
 	return appendNumbers(r.append(appendString(b, r.Machine)), r.GapCount, r.TailCount, flags)
 }
 
+// A gap is so many varints, and so many gaps are written or read together.
+const gapNumbers, gapsAtOnce = 5, 16
+
 // AppendHoles appends a report's gaps and tails. It follows [AppendReport] if, and
 // only if, the answer lists holes.
 func AppendHoles(b []byte, r *Report) []byte {
 	b = appendNumbers(b, int64(len(r.Gaps)), int64(len(r.Tails)))
-	var p Gap
-	for _, g := range r.Gaps {
-		if g.Epoch != p.Epoch {
-			p.Last = 0
+	var room [gapsAtOnce * gapNumbers]uint64
+	var epoch, last, to int64
+	for gaps := range slices.Chunk(r.Gaps, gapsAtOnce) {
+		for i := range gaps {
+			g, own := &gaps[i], (*[gapNumbers]uint64)(room[i*gapNumbers:])
+			if g.Epoch != epoch {
+				last = 0
+			}
+			own[0], own[1], own[2], own[3], own[4] = uint64(g.Epoch-epoch), uint64(g.First-last), uint64(g.Last-g.First), uint64(g.From-to), uint64(g.To-g.From)
+			epoch, last, to = g.Epoch, g.Last, g.To
 		}
-		b = appendNumbers(b, g.Epoch-p.Epoch, g.First-p.Last, g.Last-g.First, g.From-p.To, g.To-g.From)
-		p = g
+		b = codec.AppendUvarints(b, room[:len(gaps)*gapNumbers])
 	}
 	for _, t := range r.Tails {
 		b = appendNumbers(b, t.From, t.To, t.Epoch, t.Seq)
@@ -287,16 +296,19 @@ func (d *recordDecoder) holes(r *Report) {
 // fillHoles reads as many gaps and tails as a report has room for.
 func (d *recordDecoder) fillHoles(r *Report) {
 	r.Gaps, r.Tails = listed(r.Gaps), listed(r.Tails)
-	var g Gap
-	for i := range r.Gaps {
-		if moved := d.number(); moved != 0 {
-			g.Epoch, g.Last = g.Epoch+moved, 0
+	var room [gapsAtOnce * gapNumbers]uint64
+	var epoch, last, to int64
+	for gaps := range slices.Chunk(r.Gaps, gapsAtOnce) {
+		d.Uvarints(room[:len(gaps)*gapNumbers])
+		for i := range gaps {
+			g, own := &gaps[i], (*[gapNumbers]uint64)(room[i*gapNumbers:])
+			if own[0] != 0 {
+				epoch, last = epoch+int64(own[0]), 0
+			}
+			first, from := last+int64(own[1]), to+int64(own[3])
+			last, to = first+int64(own[2]), from+int64(own[4])
+			g.Epoch, g.First, g.Last, g.From, g.To = epoch, first, last, from, to
 		}
-		g.First = g.Last + d.number()
-		g.Last = g.First + d.number()
-		g.From = g.To + d.number()
-		g.To = g.From + d.number()
-		r.Gaps[i] = g
 	}
 	for i := range r.Tails {
 		r.Tails[i] = Tail{From: d.number(), To: d.number(), Epoch: d.number(), Seq: d.number()}

@@ -32,10 +32,12 @@ func (o *Outline) LastHole() model.Hole {
 // ListHoles replaces the gaps and tails of a report.
 func (r *Report) ListHoles(holes []model.Hole) {
 	r.Gaps, r.Tails = r.Gaps[:0], r.Tails[:0]
-	for _, h := range holes {
-		switch {
+	for i := range holes {
+		switch h := &holes[i]; {
 		case !h.IsTail():
-			r.Gaps = append(r.Gaps, Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
+			r.Gaps = append(r.Gaps, Gap{}) // field by field: copying a literal stalls on its fresh stores
+			g := &r.Gaps[len(r.Gaps)-1]
+			g.Epoch, g.First, g.Last, g.From, g.To = h.Epoch, h.Before+1, h.Before+h.Count, h.From, h.To
 		case h.To == model.Forever:
 			r.Tails = append(r.Tails, Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From})
 		default:

@@ -28,16 +28,17 @@ type machineOrder struct {
 type ranking struct {
 	sorted []namedMachine
 	places []uint32
+	// openings has the JSON with which each machine's reports begin, side by side. That of a place ends at its index in ends.
+	openings string
+	ends     []uint32
 	// naming is that of the catalogs for which it holds.
 	naming uint64
 }
 
 type namedMachine struct {
 	name string
-	// opening is the JSON with which the machine's reports begin. It is set only in a ranking.
-	opening string
-	term    int32 // as reports give it
-	id      uint32
+	term int32 // as reports give it
+	id   uint32
 }
 
 func named(m *catalog.Machine) namedMachine {
@@ -83,9 +84,11 @@ func (d *directory) Name(id uint32) (name string, term int) {
 }
 
 func (d *directory) Openings(texts []string, of []subanswer.Report) {
+	known := d.known
 	for i, r := range of {
-		if place := d.known.place(r.Machine); place > 0 {
-			texts[i] = d.known.sorted[place-1].opening
+		place := known.place(r.Machine)
+		if place > 0 {
+			texts[i] = known.openings[known.ends[place-1]:known.ends[place]]
 		}
 	}
 }
@@ -161,38 +164,40 @@ func (o *machineOrder) learn(snapshot *inventory.Snapshot) *ranking {
 		}
 	}
 	slices.SortFunc(added, compareNames)
-	packTexts(added)
+	packNames(added)
 	merged, rest := make([]namedMachine, 0, len(old.sorted)+len(added)), old.sorted
 	for _, m := range added {
 		n, _ := slices.BinarySearchFunc(rest, m, compareNames)
 		merged, rest = append(append(merged, rest[:n]...), m), rest[n:]
 	}
-	r := &ranking{append(merged, rest...), make([]uint32, size), snapshot.Naming()}
+	r := &ranking{sorted: append(merged, rest...), places: make([]uint32, size), naming: snapshot.Naming()}
+	r.ends = make([]uint32, len(r.sorted)+1)
+	openings := make([]byte, 0, len(old.openings))
 	for i, m := range r.sorted {
-		r.places[m.id] = uint32(i + 1)
+		was := old.place(m.id)
+		if was > 0 {
+			openings = append(openings, old.openings[old.ends[was-1]:old.ends[was]]...)
+		} else {
+			openings = render.AppendOpening(openings, m.name, int(m.term))
+		}
+		r.places[m.id], r.ends[i+1] = uint32(i+1), uint32(len(openings))
 	}
+	r.openings = string(openings)
 	if known := o.known.Load(); known == nil || known.naming <= r.naming {
 		o.known.Store(r)
 	}
 	return r
 }
 
-// packTexts puts the names side by side, and so the openings, so that writing reports in order reads memory in order.
-func packTexts(machines []namedMachine) {
-	pack := func(text func(*namedMachine) *string, spell func([]byte, *namedMachine) []byte) {
-		var all []byte
-		ends := make([]int, len(machines)+1)
-		for i := range machines {
-			all = spell(all, &machines[i])
-			ends[i+1] = len(all)
-		}
-		packed := string(all)
-		for i := range machines {
-			*text(&machines[i]) = packed[ends[i]:ends[i+1]]
-		}
+// packNames puts the names side by side, so that writing reports in order reads memory in order.
+func packNames(machines []namedMachine) {
+	var all strings.Builder
+	for i := range machines {
+		all.WriteString(machines[i].name)
 	}
-	pack(func(m *namedMachine) *string { return &m.name }, func(b []byte, m *namedMachine) []byte { return append(b, m.name...) })
-	pack(func(m *namedMachine) *string { return &m.opening }, func(b []byte, m *namedMachine) []byte {
-		return render.AppendOpening(b, m.name, int(m.term))
-	})
+	packed := all.String()
+	for i := range machines {
+		m := &machines[i]
+		m.name, packed = packed[:len(m.name)], packed[len(m.name):]
+	}
 }

@@ -55,11 +55,23 @@ func PutSmall(b []byte, at int, n int64) int {
 }
 
 // SmallWord returns the text of a number below [Small], in the order of memory, and its length.
-func SmallWord(n uint32) (word uint32, length uint8) {
-	word = quartets[n]
-	zeros := uint8(bits.TrailingZeros32(word|1<<24)) / 8
-	return (word | ascii>>32) >> (8 * zeros & 31), 4 - zeros
+func SmallWord(n uint32) (word uint32, length uint8) { return smalls[n].word, smalls[n].length }
+
+type small struct {
+	word   uint32
+	length uint8
 }
+
+var smalls = func() (table [Small]small) {
+	for n, word := range &quartets {
+		zeros := uint8(bits.TrailingZeros32(word|1<<24)) / 8
+		table[n] = small{(word | ascii>>32) >> (8 * zeros), 4 - zeros}
+	}
+	return table
+}()
+
+// FourWord returns the text of a number below [Small] with its leading zeros.
+func FourWord(n uint32) uint32 { return quartets[n] | ascii>>32 }
 
 // AppendInts appends whole numbers, each followed by a comma. It may overwrite b's spare capacity beyond the text.
 func AppendInts(b []byte, numbers []int64) []byte {
@@ -105,6 +117,14 @@ func PutInt(b []byte, at int, n int64) int {
 		return at + 8
 	}
 	return len(strconv.AppendInt(b[:at], n, 10))
+}
+
+// PutThirteen writes a number that has just so many digits, as the milliseconds of today do.
+func PutThirteen(text *[13]byte, n uint64) {
+	high, low := uint32(n/tenTo8), uint32(n%tenTo8)
+	text[0] = '0' + byte(high/Small)
+	binary.LittleEndian.PutUint32(text[1:], FourWord(high%Small))
+	binary.LittleEndian.PutUint64(text[5:], octet(low)|ascii)
 }
 
 // Reserve returns b, at a length that leaves room for n more bytes.

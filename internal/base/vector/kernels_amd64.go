@@ -46,3 +46,6 @@ func cutKernel(v *float64, n int, coarse, fine float64) (high, low float64, left
 
 //go:noescape
 func shortKernel(counts *[64]float64, total float64, lanes uint64) (one, two, three, some uint64)
+
+//go:noescape
+func prefetchEachKernel(at **byte, n, behind int)

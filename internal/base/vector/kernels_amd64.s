@@ -267,6 +267,21 @@ loop:
 	JB         loop
 	RET
 
+// func prefetchEachKernel(at **byte, n, behind int)
+TEXT ·prefetchEachKernel(SB), NOSPLIT, $0-24
+	MOVQ at+0(FP), SI
+	MOVQ n+8(FP), CX
+	MOVQ behind+16(FP), DX
+
+loop:
+	MOVQ       (SI), AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 (AX)(DX*1)
+	ADDQ       $8, SI
+	DECQ       CX
+	JNZ        loop
+	RET
+
 // FOUR takes the next four lanes: their figures to Y0, their counts to Y1, and those that are not wanted to Y2.
 #define FOUR \
 	MOVL    R10, AX;          \

@@ -18,3 +18,4 @@ func prefetchKernel(unsafe.Pointer, int)                                 { panic
 func digestKernel(_ *Digest, _, _ *[64]float64, _ uint64, _ float64)     { panic("no kernel") }
 func cutKernel(*float64, int, float64, float64) (_, _ float64, _ uint64) { panic("no kernel") }
 func shortKernel(*[64]float64, float64, uint64) (_, _, _, _ uint64)      { panic("no kernel") }
+func prefetchEachKernel(**byte, int, int)                                { panic("no kernel") }

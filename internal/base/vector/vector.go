@@ -148,6 +148,13 @@ func Prefetch[T any](s []T) {
 	}
 }
 
+// PrefetchEach is [Prefetch] for some bytes, and for those that lie so far behind each.
+func PrefetchEach(at []*byte, behind int) {
+	if accelerated && len(at) > 0 {
+		prefetchEachKernel(&at[0], len(at), behind)
+	}
+}
+
 // Memory is [Prefetch] for a package that imports none.
 type Memory struct{}
 

@@ -41,13 +41,6 @@ func appendInt(b []byte, before string, v int64) []byte {
 	return digits.AppendInt(append(b, before...), v)
 }
 
-// put writes at b[at], like the functions of package digits, and returns the end. The inner loops reserve
-// their room once and then use these.
-func put(b []byte, at int, text string) int { return len(append(b[:at], text...)) }
-
-// fieldRoom is enough for a number, with its name and punctuation.
-const fieldRoom = digits.Room + 16
-
 // closeList ends a list in which every item was followed by a comma.
 func closeList(b []byte) []byte {
 	if last := len(b) - 1; b[last] == ',' {
@@ -154,29 +147,4 @@ func appendReport(b []byte, r *wire.Report) []byte {
 		b = append(b, `,"hold_unknown":true`...)
 	}
 	return b
-}
-
-func appendHoles(b []byte, r *wire.Report) []byte {
-	b = append(b, `,"gaps":[`...)
-	for i := range r.Gaps {
-		g, at := &r.Gaps[i], len(b)
-		b = digits.Reserve(b, 5*fieldRoom)
-		at = digits.PutInt(b, put(b, at, `{"epoch":`), g.Epoch)
-		at = digits.PutInt(b, put(b, at, `,"first":`), g.First)
-		at = digits.PutInt(b, put(b, at, `,"last":`), g.Last)
-		at = digits.PutInt(b, put(b, at, `,"from":`), g.From)
-		at = digits.PutInt(b, put(b, at, `,"to":`), g.To)
-		b = b[:put(b, at, "},")]
-	}
-	b = append(closeList(b), `,"tails":[`...)
-	for _, t := range r.Tails {
-		b = appendInt(b, `{"epoch":`, t.Epoch)
-		b = appendInt(b, `,"seq":`, t.Seq)
-		b = appendInt(b, `,"from":`, t.From)
-		if t.To != 0 {
-			b = appendInt(b, `,"to":`, t.To)
-		}
-		b = append(b, "},"...)
-	}
-	return closeList(b)
 }

@@ -57,7 +57,7 @@ func (w *ReadingsWriter) appendJSON(s *wire.SourceReadings) error {
 		} else {
 			b = append(closeList(b), "},"...)
 		}
-		b = append(appendHoles(appendReport(b, &s.Report), &s.Report), `,"runs":[`...)
+		b = append(new(gapSpeller).appendHoles(appendReport(b, &s.Report), &s.Report), `,"runs":[`...)
 		w.open = s.Report
 	}
 	for i := range s.Runs {

@@ -2,7 +2,6 @@ package render
 
 import (
 	"encoding/binary"
-	"runtime"
 
 	"github.com/lacuna-archive/lacuna/internal/base/digits"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
@@ -41,57 +40,68 @@ var (
 	gapCountLead, tailCountLead          = leadOf(gapCountText), leadOf(tailCountText)
 )
 
-// countsRoom has room for a lead at any offset that a byte can hold, so no write needs a check.
-type countsRoom [256 + 2*len(lead{})]byte
+// textRoom has room for a lead at any offset that a byte can hold, so no write needs a check.
+type textRoom [256 + 5*len(lead{})]byte
 
 // lead writes one of some length, and returns the end.
-func (room *countsRoom) lead(at uint8, l *lead, length int) uint8 {
+func (room *textRoom) lead(at uint8, l *lead, length int) uint8 {
 	*(*lead)(room[at:]) = *l
 	return at + uint8(length)
 }
 
-// count writes one below [digits.Small], and returns the end.
-func (room *countsRoom) count(at uint8, count uint32) uint8 {
-	word, length := digits.SmallWord(count)
+// small writes a number below [digits.Small], and returns the end.
+func (room *textRoom) small(at uint8, n uint32) uint8 {
+	word, length := digits.SmallWord(n)
 	binary.LittleEndian.PutUint32(room[at:], word)
 	return at + length
 }
 
-// appendUsualCounts appends a report's counts, of which all but the first must be small.
+// four does the same with leading zeros.
+func (room *textRoom) four(at uint8, n uint32) uint8 {
+	binary.LittleEndian.PutUint32(room[at:], digits.FourWord(n))
+	return at + 4
+}
+
+// A middling number has up to eight digits.
+const middling = digits.Small * digits.Small
+
+// halves cuts a middling number into what small and four write, and tells how many digits the second has.
+func halves(n uint32) (first, second uint32, length uint8) {
+	if n < digits.Small {
+		return n, 0, 0
+	}
+	return n / digits.Small, n % digits.Small, 4
+}
+
+// appendUsualCounts appends a report's counts, of which the first must be middling and the others small.
 func appendUsualCounts(b []byte, c *subanswer.ShortCounts) []byte {
 	start := len(b)
-	b = digits.Reserve(b, len(countsRoom{}))
-	room := (*countsRoom)(b[start:])
-	*(*lead)(room[:]) = storedLead
-	at := uint8(digits.PutInt(room[:], len(storedText), int64(c.Stored)))
-	at = room.count(room.lead(at, &missingLead, len(missingText)), c.InGaps+c.InTail)
-	at = room.count(room.lead(at, &atLeastLead, len(atLeastText)), c.AtLeast)
-	at = room.count(room.lead(at, &inGapsLead, len(inGapsText)), c.InGaps)
-	at = room.count(room.lead(at, &inTailLead, len(inTailText)), c.InTail)
-	at = room.count(room.lead(at, &gapCountLead, len(gapCountText)), c.Gaps)
-	at = room.count(room.lead(at, &tailCountLead, len(tailCountText)), c.Tails)
+	b = digits.Reserve(b, len(textRoom{}))
+	room := (*textRoom)(b[start:])
+	first, second, length := halves(c.Stored)
+	at := room.small(room.lead(0, &storedLead, len(storedText)), first)
+	room.four(at, second)
+	at = room.small(room.lead(at+length, &missingLead, len(missingText)), c.InGaps+c.InTail)
+	at = room.small(room.lead(at, &atLeastLead, len(atLeastText)), c.AtLeast)
+	at = room.small(room.lead(at, &inGapsLead, len(inGapsText)), c.InGaps)
+	at = room.small(room.lead(at, &inTailLead, len(inTailText)), c.InTail)
+	at = room.small(room.lead(at, &gapCountLead, len(gapCountText)), c.Gaps)
+	at = room.small(room.lead(at, &tailCountLead, len(tailCountText)), c.Tails)
 	return b[:start+int(at)]
 }
 
 func isFew(c *subanswer.ShortCounts) bool {
-	return max(uint64(c.InGaps)+uint64(c.InTail), uint64(c.AtLeast|c.Gaps|c.Tails)) < digits.Small
+	return max(uint64(c.InGaps)+uint64(c.InTail), uint64(c.AtLeast|c.Gaps|c.Tails)) < digits.Small && c.Stored < middling
 }
 
 // appendJSONReports appends n reports from the first on.
 func (a *Answer) appendJSONReports(b []byte, s *scratch, first, n int) ([]byte, error) {
 	reports, openings := a.Reports[first:][:n], s.openings[:n]
-	a.Preload(reports)
+	a.Prefetch(a.Reports[first+n:])
 	clear(openings)
 	if len(a.Notes.Targets) == 0 && !a.Plain {
 		a.Machines.Openings(openings, reports)
 	}
-	var seen byte
-	for _, opening := range openings {
-		if opening != "" {
-			seen += opening[0]
-		}
-	}
-	runtime.KeepAlive(seen)
 	for i, from := range reports {
 		if first+i == 0 {
 			b = append(b, beforeReports...)
@@ -110,7 +120,7 @@ func (a *Answer) appendJSONReports(b []byte, s *scratch, first, n int) ([]byte, 
 			if err := wire.ReadHoles(&s.listing, holes); err != nil {
 				return b, err
 			}
-			b = appendHoles(b, &s.listing)
+			b = s.gaps.appendHoles(b, &s.listing)
 		}
 		b = append(b, '}')
 	}

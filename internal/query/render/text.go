@@ -71,8 +71,19 @@ func (a *Answer) Text(f Format) *Text {
 	if !a.Head.HolesListed {
 		usual.holeByte = 0
 	}
-	for _, r := range a.Reports {
-		add(usual.report + usual.holeByte*int(r.HoleBytes))
+	for reports := range slices.Chunk(a.Reports, subanswer.Prefetched) {
+		holeBytes := 0
+		for i := 0; i < len(reports) && usual.holeByte > 0; i++ {
+			holeBytes += int(reports[i].HoleBytes)
+		}
+		bytes := usual.report*len(reports) + usual.holeByte*holeBytes
+		if size+bytes < pieceBytes {
+			size, t.items, t.largest = size+bytes, t.items+len(reports), max(t.largest, size+bytes)
+			continue
+		}
+		for _, r := range reports {
+			add(usual.report + usual.holeByte*int(r.HoleBytes))
+		}
 	}
 	if t.cuts = append(t.cuts, t.items); len(t.cuts) == 2 && t.largest <= 2*pieceBytes {
 		t.whole = pieceBuffers.Get().(*[]byte)
@@ -167,9 +178,10 @@ func (t *Text) inTurn(yield func([]byte) bool) {
 type scratch struct {
 	series wire.Series
 	// openings are looked up together, so that the waits for them overlap.
-	openings [32]string
+	openings [subanswer.Prefetched]string
 	report   wire.Report
 	listing  wire.Report
+	gaps     gapSpeller
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -265,7 +277,7 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 
 // appendBinaryReports appends n reports from the first on.
 func (a *Answer) appendBinaryReports(b []byte, s *scratch, first, n int) ([]byte, error) {
-	a.Preload(a.Reports[first:][:n])
+	a.Prefetch(a.Reports[first+n:])
 	for i := first; i < first+n; i++ {
 		holes := a.readReport(&s.report, i)
 		b = wire.AppendReport(b, &s.report)

@@ -3,10 +3,11 @@ package subanswer
 import (
 	"encoding/binary"
 	"math"
-	"runtime"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -43,11 +44,16 @@ func AppendReport(b []byte, machine uint32, t *Tally, listing *wire.Report) []by
 	if t.HoldUnknown {
 		flags |= flagHoldUnknown
 	}
-	b = append(appendTag(b, tagReport, machine), 0, 0, 0, 0)
-	flagsAt := len(b) - 4
-	b = t.appendHalves(b, 0)
+	flagsAt := len(b) + 5
+	b = slices.Grow(b, 1+headSize)[:len(b)+1+headSize]
+	head := (*[1 + headSize]byte)(b[flagsAt-5:])
+	head[0] = tagReport
+	binary.LittleEndian.PutUint32(head[1:], machine)
+	t.putHalves((*[halvesSize]byte)(head[9:]), 0)
 	if uint64(t.Stored|t.InGaps|t.InTail|t.AtLeast|t.Gaps|t.Tails) > math.MaxUint32 {
-		b, flags = t.appendHalves(b, 32), flags|flagWide
+		var high [halvesSize]byte
+		t.putHalves(&high, 32)
+		b, flags = append(b, high[:]...), flags|flagWide
 	}
 	if listing != nil {
 		start := len(b)
@@ -58,11 +64,14 @@ func AppendReport(b []byte, machine uint32, t *Tally, listing *wire.Report) []by
 	return b
 }
 
-func (t *Totals) appendHalves(b []byte, shift uint) []byte {
-	pair := func(b []byte, first, second int64) []byte {
-		return binary.LittleEndian.AppendUint64(b, uint64(uint32(first>>shift))|uint64(second>>shift)<<32)
-	}
-	return pair(pair(pair(b, t.Stored, t.InGaps), t.InTail, t.AtLeast), t.Gaps, t.Tails)
+func (t *Totals) putHalves(b *[halvesSize]byte, shift uint) {
+	le := binary.LittleEndian
+	le.PutUint32(b[0:], uint32(t.Stored>>shift))
+	le.PutUint32(b[4:], uint32(t.InGaps>>shift))
+	le.PutUint32(b[8:], uint32(t.InTail>>shift))
+	le.PutUint32(b[12:], uint32(t.AtLeast>>shift))
+	le.PutUint32(b[16:], uint32(t.Gaps>>shift))
+	le.PutUint32(b[20:], uint32(t.Tails>>shift))
 }
 
 // addHalves adds the high halves.
@@ -94,9 +103,15 @@ func (s *Set) skipReports(r *codec.Reader) {
 	for at := len(b) - len(r.B); at+headSize <= len(b); at++ {
 		head := binary.LittleEndian.Uint64(b[at:])
 		flags := uint32(head >> 32)
-		reports = append(reports, Report{uint32(head), flags / holesUnit, uint32(last), uint32(at)})
-		if at += headSize + int(flags/holesUnit); flags&flagWide != 0 {
-			at += halvesSize
+		reports = append(reports, Report{})
+		own := &reports[len(reports)-1]
+		own.Machine, own.HoleBytes, own.subanswer, own.at = uint32(head), flags/holesUnit, uint32(last), uint32(at)
+		at += headSize
+		if flags >= flagWide { // as a branch, this lets the next record be read before this one has come from memory
+			at += int(flags / holesUnit)
+			if flags&flagWide != 0 {
+				at += halvesSize
+			}
 		}
 		if at == len(b) || at < len(b) && b[at] != tagReport {
 			s.Reports, r.B = reports, b[at:]
@@ -119,15 +134,17 @@ func (s *Set) AppendReports(b []byte) []byte {
 	return AppendTotals(b, s.Totals)
 }
 
-// Preload brings some reports into the processor's cache. In the order of names they lie all over the subanswers,
-// and here the waits for them overlap.
-func (s *Set) Preload(reports []Report) {
-	var seen byte
-	for _, r := range reports {
-		head := s.subanswers[r.subanswer][r.at:]
-		seen += head[0] + head[headSize-1]
+// Prefetched is how many reports [Set.Prefetch] asks for.
+const Prefetched = 32
+
+// Prefetch asks memory for the first of some reports. In the order of names they lie all over the subanswers.
+func (s *Set) Prefetch(reports []Report) {
+	var heads [Prefetched]*byte
+	reports = reports[:min(len(reports), Prefetched)]
+	for i, r := range reports {
+		heads[i] = &s.subanswers[r.subanswer][r.at]
 	}
-	runtime.KeepAlive(seen)
+	vector.PrefetchEach(heads[:len(reports)], headSize-1)
 }
 
 // ReadReport sets the counts and the flags of r, and returns its encoded holes.
