@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -56,17 +58,18 @@ func (n *Node) cohorts(ids []model.SourceID, dst []uint64) {
 }
 
 // A node leaves its shards' questions to the others for at most standAside, and fills the file cache for at most readAheadFor.
-const standAside, readAheadFor = 10 * time.Second, time.Minute
+const standAside, readAheadFor = 10 * time.Second, 5 * time.Minute
 
-// readAhead runs at a start, and has the running totals derived. Meanwhile the node votes and saves, but is asked only what no ready replica can answer.
+// readAhead runs at a start, and has the running totals loaded. Meanwhile the node votes and saves, but is asked only what no ready replica can answer.
 func (n *Node) readAhead(r *replica.Set) {
-	done := func() { n.hasReadAhead.Store(true) }
-	timer := time.AfterFunc(standAside, done)
-	ready := func() { // the files that running totals are derived from are in the cache
-		n.tasks.Go(func() {
-			defer timer.Stop()
-			n.queries.KeepTotals(n.ctx, done)
-		})
+	timer := time.AfterFunc(standAside, func() { n.hasReadAhead.Store(true) })
+	var left atomic.Int32
+	left.Store(2) // the files and the totals
+	done := func() {
+		if left.Add(-1) == 0 {
+			timer.Stop()
+			n.hasReadAhead.Store(true)
+		}
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, readAheadFor)
 	defer cancel()
@@ -79,8 +82,19 @@ func (n *Node) readAhead(r *replica.Set) {
 			byOrder[place] = append(byOrder[place], s)
 		}
 	}
-	began, busy := time.Now(), func() bool { return n.queries.IdleCores() < n.cfg.Cores }
-	bytes := store.ReadAhead(ctx, byOrder[0], slices.Concat(byOrder[1:]...), n.keeper.Now().UnixMilli(), n.cfg.Memory/8*7, ready, busy)
+	stores := func(shard int) view.Shard {
+		s := r.Store(shard)
+		if s == nil {
+			return nil
+		}
+		return s
+	}
+	began := time.Now()
+	bytes := store.ReadAhead{
+		Homes: byOrder[0], Others: slices.Concat(byOrder[1:]...), Now: n.keeper.Now().UnixMilli(), Most: n.cfg.Memory / 8 * 7,
+		Totalled: func() { n.tasks.Go(func() { n.queries.KeepTotals(n.ctx, stores, done) }) },
+		Ready:    done, Asked: n.queries.IsAsked,
+	}.Run(ctx)
 	if bytes > 0 {
 		n.log.Info("read ahead", "bytes", bytes, "took", time.Since(began).Round(time.Millisecond))
 	}

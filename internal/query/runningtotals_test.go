@@ -17,6 +17,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/totals"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -411,7 +412,7 @@ func (c *testCluster) keepTotals(now int64) {
 	for _, n := range c.nodes {
 		n.Now = func() time.Time { return time.UnixMilli(now) }
 		ready.Add(1)
-		running.Go(func() { n.KeepTotals(ctx, ready.Done) })
+		running.Go(func() { n.KeepTotals(ctx, func(shard int) view.Shard { return c.stores[shard] }, ready.Done) })
 	}
 	ready.Wait()
 }

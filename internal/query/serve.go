@@ -42,6 +42,7 @@ func admit(ctx context.Context, e *Service, from string, r *request) (map[int]vi
 	deadline := time.Now().Add(2 * patience)
 	if !r.Background {
 		e.Asked()
+		e.noteAsked()
 		e.bulkPace.question()
 	}
 	if e.Inventory.Durable() < r.Revision {

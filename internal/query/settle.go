@@ -31,7 +31,7 @@ type settler struct {
 }
 
 // keepSettled runs until ctx ends.
-func (e *Service) keepSettled(ctx context.Context) {
+func (e *Service) keepSettled(ctx context.Context, stores Stores) {
 	settlers := map[int]*settler{}
 	for {
 		former, behind := settlers, 0
@@ -43,7 +43,10 @@ func (e *Service) keepSettled(ctx context.Context) {
 			current, due := shard < len(byShard) && e.isSettled(s, byShard[shard]), !time.Now().Before(s.next)
 			if current && due {
 				s.pause = 0
-			} else if !current && (!due || !e.settle(ctx, shard, s)) {
+			} else if !current && due {
+				current = e.settleSlowly(ctx, stores, shard, s)
+			}
+			if !current {
 				behind++
 			}
 		}
@@ -52,6 +55,21 @@ func (e *Service) keepSettled(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// settleSlowly is settle, and loads what it has stored for a home. It rests if that was no need, and questions want the cores.
+func (e *Service) settleSlowly(ctx context.Context, stores Stores, shard int, s *settler) bool {
+	const rest = 15 // times as long as it has worked
+	began := time.Now()
+	settled, wrote := e.settle(ctx, shard, s)
+	switch {
+	case e.totals.Audit:
+	case wrote && slices.Contains(e.shardsAt(0), shard):
+		e.preload(ctx, stores, []int{shard}, true)
+	case settled && !wrote && e.IsAsked():
+		_ = sleep.For(ctx, min(rest*time.Since(began), settleEvery)) // the next shard sees the end
+	}
+	return settled
 }
 
 // SettleTotals brings the stored totals of all the node's shards up to date at once. It is for tests.
@@ -75,15 +93,15 @@ func (e *Service) isSettled(s *settler, own []*catalog.Slice) bool {
 	return s.files != nil && s.to == to && slices.Equal(s.slices, own) && s.files.Arrangement(to) == s.arrangement
 }
 
-// settle tells whether it has brought the stored totals of a shard up to date.
-func (e *Service) settle(ctx context.Context, shard int, s *settler) bool {
+// settle tells whether it has brought the stored totals of a shard up to date, and whether that took a write.
+func (e *Service) settle(ctx context.Context, shard int, s *settler) (settled, wrote bool) {
 	v := e.views(ctx, []int{shard}, patience)[0]
 	if v.Err != nil {
-		return false
+		return false, false
 	}
 	files, sealedTo, err := view.DerivedOf(v.Shard)
 	if err != nil {
-		return false
+		return false, false
 	}
 	declared, days := e.Inventory.Current().Counted(), model.Span{To: e.storedTo()}
 	days.From = max(model.Floor(days.To-unsealedDays*model.Day, view.DerivedDays*model.Day), 0)
@@ -99,17 +117,14 @@ func (e *Service) settle(ctx context.Context, shard int, s *settler) bool {
 		job.Rank, job.Background = 2*sched.LightCost, true
 		return e.scheduler.Run(ctx, job)
 	}
-	wrote, err := settling.Settle(days)
+	wrote, err = settling.Settle(days)
 	if err == nil && days.To != s.to {
 		err = files.Remove(func(own model.Span) bool { return own.To <= days.From })
 	}
 	if err != nil {
 		e.Logger.Debug("running totals were not stored", "shard", shard, "error", err)
-		return false
+		return false, false
 	}
 	s.files, s.arrangement, s.to, s.slices = files, arrangement, days.To, own
-	if wrote && !e.totals.Audit && slices.Contains(e.shardsAt(0), shard) {
-		e.preload(ctx, []int{shard}, true)
-	}
-	return true
+	return true, wrote
 }

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -21,8 +20,6 @@ import (
 const (
 	// No holes are sealed within unsealedDays.
 	unsealedDays = 91
-	// A starting node looks so often whether its shards serve, for so long.
-	servingPause, servingWait = 50 * time.Millisecond, time.Minute
 	// totalsClient is the user whose share of the cores this work takes, and wishCost about what a wish costs.
 	totalsClient, wishCost = "running totals", 2 * time.Millisecond
 )
@@ -33,9 +30,22 @@ func (e *Service) TotalsBytes() int64 {
 	return bytes
 }
 
+// Stores returns that of a shard, or nil. Loading and deriving need no barrier, since a book hears of all that its store takes in.
+type Stores func(shard int) view.Shard
+
+// IsAsked tells whether the node has read its shards for a question within a second or two.
+func (e *Service) IsAsked() bool { return time.Now().Unix()-e.lastAsked.Load() <= 1 }
+
+func (e *Service) noteAsked() {
+	now := time.Now().Unix()
+	if e.lastAsked.Load() != now {
+		e.lastAsked.Store(now)
+	}
+}
+
 // KeepTotals looks after the running totals until ctx ends. It loads the stored ones of the shards to which the node is home, and
 // then calls ready. From then on it stores those of all its shards while cores are idle, and derives what questions lack.
-func (e *Service) KeepTotals(ctx context.Context, ready func()) {
+func (e *Service) KeepTotals(ctx context.Context, stores Stores, ready func()) {
 	if e.totals.Memory == 0 || e.totals.Audit {
 		ready()
 	}
@@ -45,12 +55,11 @@ func (e *Service) KeepTotals(ctx context.Context, ready func()) {
 	var wishes sync.WaitGroup
 	defer wishes.Wait()
 	if !e.totals.Audit {
-		wishes.Go(func() { e.fillWishes(ctx) })
-		e.awaitHomes(ctx)
-		e.preload(ctx, e.shardsAt(0), false)
+		wishes.Go(func() { e.fillWishes(ctx, stores) })
+		e.preload(ctx, stores, e.shardsAt(0), false)
 		ready()
 	}
-	e.keepSettled(ctx)
+	e.keepSettled(ctx, stores)
 }
 
 // shardsAt returns the shards with machines of which the node is the first, second or third choice.
@@ -65,20 +74,8 @@ func (e *Service) shardsAt(places ...int) (shards []int) {
 	return shards
 }
 
-// awaitHomes waits until the shards to which the node is home have caught up.
-func (e *Service) awaitHomes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, servingWait)
-	defer cancel()
-	for pause := servingPause; ; pause = min(pause+pause/4, time.Second) {
-		homes := e.shardsAt(0)
-		if len(homes) == 0 || !slices.ContainsFunc(e.views(ctx, homes, patience), func(v View) bool { return v.Err != nil }) || sleep.For(ctx, pause) != nil {
-			return
-		}
-	}
-}
-
 // preload has the books of some shards take their stored records, for as long as memory is to spare.
-func (e *Service) preload(ctx context.Context, shards []int, background bool) {
+func (e *Service) preload(ctx context.Context, stores Stores, shards []int, background bool) {
 	declared, today := e.Inventory.Current().Counted(), model.Floor(e.Now().UnixMilli(), model.Day)
 	days, byShard := model.Span{From: max(today-unsealedDays*model.Day, 0), To: today + model.Day}, declared.ShardSlices()
 	var wishes []totals.Wish
@@ -90,7 +87,7 @@ func (e *Service) preload(ctx context.Context, shards []int, background bool) {
 			}
 		}
 	}
-	e.fill(ctx, wishes, background)
+	e.fill(ctx, stores, wishes, background)
 }
 
 // rostersOf returns those of some slices, metric by metric.
@@ -116,7 +113,7 @@ func (e *Service) rostersOf(own []*catalog.Slice, declared *inventory.Snapshot) 
 
 // fillWishes derives what questions have lacked. It takes a user's share of the cores, since a node that is too busy for it
 // would stay so.
-func (e *Service) fillWishes(ctx context.Context) {
+func (e *Service) fillWishes(ctx context.Context, stores Stores) {
 	const together = 64
 	for {
 		var wishes []totals.Wish
@@ -129,30 +126,21 @@ func (e *Service) fillWishes(ctx context.Context) {
 		for len(wishes) < together && len(e.totals.Wishes()) > 0 {
 			wishes = append(wishes, <-e.totals.Wishes())
 		}
-		e.fill(ctx, wishes, false)
+		e.fill(ctx, stores, wishes, false)
 	}
 }
 
 var fillers sched.Rooms[totals.Worker]
 
 // fill derives the records of some wishes. It passes over a shard that cannot be read, whose trouble questions will report.
-func (e *Service) fill(ctx context.Context, wishes []totals.Wish, background bool) {
+func (e *Service) fill(ctx context.Context, stores Stores, wishes []totals.Wish, background bool) {
 	if len(wishes) == 0 {
 		return
 	}
-	shards := map[int]view.Shard{}
-	for i := range wishes {
-		shards[wishes[i].Shard()] = nil
-	}
-	ids, declared := slices.Sorted(maps.Keys(shards)), e.Inventory.Current().Counted()
-	for i, v := range e.views(ctx, ids, patience) {
-		if v.Err == nil {
-			shards[ids[i]] = v.Shard
-		}
-	}
+	declared := e.Inventory.Current().Counted()
 	job := sched.Job{Client: totalsClient, Cost: time.Duration(len(wishes)) * wishCost, Rank: 2 * sched.LightCost, Background: background, Tasks: len(wishes)}
 	job.Run = func(i int) error {
-		shard := shards[wishes[i].Shard()]
+		shard := stores(wishes[i].Shard())
 		if shard != nil {
 			_ = fillers.With(func(w *totals.Worker) error { return w.Fill(ctx, shard, &wishes[i], declared) })
 		}

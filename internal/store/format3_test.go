@@ -227,7 +227,10 @@ func TestReadingAheadTakesRecentDaysWholeAndKeepsToItsRoom(t *testing.T) {
 	shares := func(ctx context.Context, homes int, most int64) (got string) {
 		disk := expecting{fs, new(sync.Map)}
 		shards := []*store.Shard{openOn(t, disk).Shard}
-		store.ReadAhead(ctx, shards[:homes], shards[homes:], origin+201*model.Day, most, func() {}, func() bool { return true })
+		store.ReadAhead{
+			Homes: shards[:homes], Others: shards[homes:], Now: origin + 201*model.Day, Most: most,
+			Totalled: func() {}, Ready: func() {}, Asked: func() bool { return true },
+		}.Run(ctx)
 		for _, name := range filesNamed(fs, ".part") {
 			content, err := vfs.ReadFile(fs, name)
 			must(t, err)

@@ -24,46 +24,89 @@ const (
 	restAhead = 7
 )
 
-// ReadAhead fills the file cache with what questions want most, until it has met so many bytes or ctx ends. Any replica
-// is asked about the last days, and a shard's home about all. What is in the cache already costs next to nothing.
-// It calls ready when only what a stand-in needs is left. Nobody waits for that, so it goes slowly while the node is busy.
-// It leaves any trouble for the questions and the scrub to find.
-func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64, ready func(), busy func() bool) (bytes int64) {
-	recent := partsBetween(slices.Concat(homes, others), day(now)-wholeDays, day(now))
-	atHome := partsBetween(homes, day(now)-figureDays, day(now)-wholeDays)
-	away := partsBetween(others, day(now)-figureDays, day(now)-wholeDays)
+// ReadAhead fills the file cache with what questions want most. Any replica is asked about the last days, and a shard's home about
+// all. What is in the cache already costs next to nothing. It leaves any trouble for the questions and the scrub to find.
+type ReadAhead struct {
+	Homes, Others []*Shard
+	Now           int64
+	// Most is how many bytes it may meet.
+	Most int64
+	// Totalled is called once the homes' running totals have been read, and Ready when only what a stand-in needs is left.
+	Totalled, Ready func()
+	// Asked tells whether the node is answering questions already. It then goes slowly, since they read what they need.
+	Asked func() bool
+}
+
+// Run returns how many bytes it has met by its end, or by that of ctx.
+func (a ReadAhead) Run(ctx context.Context) (bytes int64) {
+	today := day(a.Now)
+	recent := partsBetween(slices.Concat(a.Homes, a.Others), today-wholeDays, today)
+	atHome := partsBetween(a.Homes, today-figureDays, today-wholeDays)
+	away := partsBetween(a.Others, today-figureDays, today-wholeDays)
 	defer release(slices.Concat(recent, atHome, away))
 	var met atomic.Int64
-	goOn := func(bytes int64) bool { return ctx.Err() == nil && met.Add(bytes) <= most }
+	goOn := func(bytes int64) bool { return ctx.Err() == nil && met.Add(bytes) <= a.Most }
 	var readers errgroup.Group
 	readers.SetLimit(partsAhead)
+	begin := func(asked func() bool, read func()) {
+		readers.Go(func() error {
+			began := time.Now()
+			read()
+			if asked() {
+				_ = sleep.For(ctx, restAhead*time.Since(began)) // goOn sees the end
+			}
+			return nil
+		})
+	}
 	read := func(parts []*part, want func(*aheadReader)) {
 		for _, p := range parts {
-			readers.Go(func() error {
-				if file, err := p.open(); err == nil {
+			begin(a.Asked, func() {
+				file, err := p.open()
+				if err == nil {
 					r := aheadReader{part: file, goOn: goOn}
 					want(&r)
 					r.wait()
 				}
-				return nil
 			})
 		}
 	}
+	ownTotals, ownBytes := totalsOf(a.Homes, today)
+	otherTotals, otherBytes := totalsOf(a.Others, today)
+	for _, load := range ownTotals {
+		begin(func() bool { return false }, func() { load(goOn) })
+	}
+	_ = readers.Wait() // they return no error
+	a.Totalled()
 	read(recent, (*aheadReader).wantAll)
-	whole := fitWhole(atHome, most-plainSizeOf(recent))
+	whole := fitWhole(atHome, a.Most-ownBytes-otherBytes-plainSizeOf(recent))
 	read(atHome[:whole], (*aheadReader).wantAll)
 	read(atHome[whole:], (*aheadReader).wantFigures)
-	ready()
-	read(away, func(r *aheadReader) {
-		began := time.Now()
-		r.wantFigures()
-		r.wait()
-		if busy() {
-			_ = sleep.For(ctx, restAhead*time.Since(began)) // goOn sees the end
+	a.Ready()
+	for _, load := range otherTotals {
+		begin(a.Asked, func() { load(goOn) })
+	}
+	read(away, (*aheadReader).wantFigures)
+	_ = readers.Wait()
+	return min(met.Load(), a.Most)
+}
+
+// totalsOf returns a function that loads each of some shards' files of running totals, the newest days first, and their size.
+// Each must be called.
+func totalsOf(shards []*Shard, today int64) (loads []func(goOn func(int64) bool), bytes int64) {
+	for first := model.Floor(today, DerivedDays); first+DerivedDays > today-figureDays; first -= DerivedDays {
+		for _, s := range shards {
+			file, err := s.fs.Open(s.pathOf(derivedName(first)))
+			if err != nil {
+				continue
+			}
+			size, _ := file.Size()
+			bytes, loads = bytes+size, append(loads, func(goOn func(int64) bool) {
+				file.Load(goOn)
+				_ = file.Close() // it was only read
+			})
 		}
-	})
-	_ = readers.Wait() // they return no error
-	return min(met.Load(), most)
+	}
+	return loads, bytes
 }
 
 // fitWhole returns how many of the first parts fit into some room whole, beside the figures of the others.

@@ -3,6 +3,7 @@ package totals
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
@@ -59,25 +60,30 @@ func (m *maker) proveLane(lane int, first int64, window model.Span, limits model
 	// An end says nothing of earlier days, but for the holes that it cuts.
 	ends := min(s.End, r.until[lane])
 	for i := range days {
-		end := first + int64(i+1)*model.Day + r.width
 		if !days[i].lanes.Has(lane) {
 			continue
 		}
 		days[i].proof += key
-		if ends < end {
+		if ends < first+int64(i+1)*model.Day+r.width {
 			days[i].proof += hashWords(key, uint64(s.End), uint64(r.until[lane]))
 		}
 	}
 	m.holes = m.facts(lane).Timeline.Holes(m.holes[:0], model.Span{From: s.Start, To: s.End}, window)
 	for k := range m.holes {
 		h := &m.holes[k]
-		digest := h.Digest() * key
-		for i := max(h.From-first, 0) / model.Day; i < int64(len(days)) && first+i*model.Day-r.reach < h.To; i++ {
+		digest := mix(mix(uint64(h.From)^key, uint64(h.To)^0xa0761d6478bd642f)^uint64(h.Count), 0xe7037ed1a0b428db)
+		last := min(uint64(min(h.To, window.To)+r.reach-1-first)/model.Day, uint64(len(days)-1))
+		for i := uint64(max(h.From-first, 0)) / model.Day; i <= last; i++ {
 			if days[i].lanes.Has(lane) {
 				days[i].proof += digest
 			}
 		}
 	}
+}
+
+func mix(a, b uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	return high ^ low
 }
 
 // proveDay finishes a proof that has its lanes.
