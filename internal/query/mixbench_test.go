@@ -14,7 +14,9 @@ import (
 	"runtime/pprof"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +24,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/lab/bench"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -186,9 +189,27 @@ func (h *headline) askAll(b *testing.B, questions []wire.Query, writes ...func()
 	return (processorTime() - began).Seconds() * 1000
 }
 
-// warmUp reads every page once, derives the totals of all slices, and asks some questions of the mix. It returns the processor time in milliseconds.
+// storeTotals has each shard's home store and load its totals. The other nodes have the same folder.
+func (h *headline) storeTotals(b *testing.B) {
+	var storing, filling sync.WaitGroup
+	b.Cleanup(filling.Wait)
+	stores := func(shard int) view.Shard { return h.stores[shard] }
+	for _, n := range h.nodes {
+		n.Now = func() time.Time { return time.UnixMilli(h.now) }
+		filling.Go(func() { n.fillWishes(b.Context(), stores) })
+		storing.Go(func() {
+			for _, shard := range n.shardsAt(0) {
+				n.settle(b.Context(), shard, new(settler))
+			}
+			n.preload(b.Context(), stores, n.shardsAt(0), false)
+		})
+	}
+	storing.Wait()
+}
+
+// warmUp reads every page once, stores the totals of all slices, and asks some questions of the mix. It returns the processor time in milliseconds.
 func (h *headline) warmUp(b *testing.B) (spent float64) {
-	h.keepTotals(h.now)
+	h.storeTotals(b)
 	for _, s := range h.Streams {
 		for from := s.Start; from < h.now; from += sim.Week {
 			spent += h.askAll(b, []wire.Query{{

@@ -25,6 +25,7 @@ type settler struct {
 	arrangement uint64
 	to          int64
 	slices      []*catalog.Slice
+	third       bool
 
 	pause time.Duration
 	next  time.Time
@@ -40,7 +41,7 @@ func (e *Service) keepSettled(ctx context.Context, stores Stores) {
 		for _, shard := range slices.Concat(e.shardsAt(0), e.shardsAt(1), e.shardsAt(2)) {
 			s := cmp.Or(former[shard], new(settler))
 			settlers[shard] = s
-			current, due := shard < len(byShard) && e.isSettled(s, byShard[shard]), !time.Now().Before(s.next)
+			current, due := shard < len(byShard) && e.isSettled(s, shard, byShard[shard]), !time.Now().Before(s.next)
 			if current && due {
 				s.pause = 0
 			} else if !current && due {
@@ -88,9 +89,15 @@ func (e *Service) storedTo() int64 {
 	return today
 }
 
-func (e *Service) isSettled(s *settler, own []*catalog.Slice) bool {
+func (e *Service) isSettled(s *settler, shard int, own []*catalog.Slice) bool {
 	to := e.storedTo()
-	return s.files != nil && s.to == to && slices.Equal(s.slices, own) && s.files.Arrangement(to) == s.arrangement
+	return s.files != nil && s.to == to && s.third == e.isThird(shard) && slices.Equal(s.slices, own) && s.files.Arrangement(to) == s.arrangement
+}
+
+// isThird tells whether the node is the last choice among a shard's replicas.
+func (e *Service) isThird(shard int) bool {
+	holders := e.Inventory.Current().Shards[shard].Ordered()
+	return holders[len(holders)-1] == e.Transport.Name()
 }
 
 // settle tells whether it has brought the stored totals of a shard up to date, and whether that took a write.
@@ -112,6 +119,10 @@ func (e *Service) settle(ctx context.Context, shard int, s *settler) (settled, w
 	}
 	own, arrangement := declared.ShardSlices()[shard], files.Arrangement(days.To)
 	settling := totals.Settling{Shard: v.Shard, Files: files, Inventory: declared, Rosters: e.rostersOf(own, declared)}
+	third := e.isThird(shard)
+	if third { // which is hardly ever asked about older days
+		settling.DividedAfter = days.To - model.Day
+	}
 	settling.Run = func(step func(*totals.Worker) error) error {
 		job := sched.Single(totalsClient, wishCost, func() error { return fillers.With(step) })
 		job.Rank, job.Background = 2*sched.LightCost, true
@@ -125,6 +136,6 @@ func (e *Service) settle(ctx context.Context, shard int, s *settler) (settled, w
 		e.Logger.Debug("running totals were not stored", "shard", shard, "error", err)
 		return false, false
 	}
-	s.files, s.arrangement, s.to, s.slices = files, arrangement, days.To, own
+	s.files, s.arrangement, s.to, s.slices, s.third = files, arrangement, days.To, own, third
 	return true, wrote
 }

@@ -22,6 +22,8 @@ type book struct {
 	// from being made.
 	missed   atomic.Bool
 	failures atomic.Int32
+	// undividedTo is the end of the last stored record whose families have failed a question. It is only a hint.
+	undividedTo atomic.Int64
 	// filled is some days in which all the fit lanes had a record, when they were last read. It is only a hint.
 	filled atomic.Pointer[model.Span]
 
@@ -277,7 +279,7 @@ func (b *book) derive(st *state, m *maker, lanes Lanes, days model.Span, declare
 			if neighbour == nil && i+1 < len(st.reached) {
 				neighbour = st.reached[i+1]
 			}
-			r, err := m.derive(alive, midnight, b.limits, neighbour, declared)
+			r, err := m.derive(alive, b.roster.divide(alive), midnight, b.limits, neighbour, declared)
 			if err != nil {
 				return err
 			} else if r == nil {

@@ -28,6 +28,11 @@ type adder struct {
 	covering []piece
 	// doubts has the readings that may lie on either side of an edge.
 	doubts []doubt
+
+	// part is that of the record which is being added, or nil.
+	part    *part
+	sieve   sieve
+	changes changes
 }
 
 // edgeSums has what lies before the slot of an edge, what lies within it, and the readings in its row before it.
@@ -57,8 +62,8 @@ func (a *adder) reset(p *plan, e extent, values bool) {
 	a.at, a.phases = zeroed(a.at, len(p.edges)), zeroed(a.phases, p.phases)
 }
 
-// addSheaf adds the records of a sheaf, one for each day of the plan. The next are those that will follow.
-func (a *adder) addSheaf(records, next []*record) {
+// addSheaf adds the records of a sheaf, one for each day of the plan, and each with its part or nil. The next are those that will follow.
+func (a *adder) addSheaf(records, next []*record, parts []*part) {
 	a.passed, a.doubts = sums{}, a.doubts[:0]
 	ahead := func(day int) (*record, []stop) {
 		if day < len(records) {
@@ -71,7 +76,8 @@ func (a *adder) addSheaf(records, next []*record) {
 	for day, r := range records {
 		prefetchHours(ahead(day + 2))
 		a.prefetchLists(ahead(day + 1))
-		a.add(r, a.stopsOf(day))
+		a.part = parts[day]
+		a.add(a.sifted(r, day), a.stopsOf(day))
 	}
 	a.add(nil, a.stops[a.days[len(records)]:])
 }
@@ -164,7 +170,7 @@ func (a *adder) addAtOne(r *record, s *stop, classes []class, each int64) {
 		}
 		at.before.addTimes(&bounds, 1)
 	}
-	lanes := int64(len(r.laneOf)) * second
+	lanes := a.part.lanesIn(r) * second
 	at.before.dark, at.within.dark = at.before.dark+lanes*int64(slot), at.within.dark+lanes
 	var unread Lanes
 	for _, p := range a.covering {
@@ -193,7 +199,7 @@ func (a *adder) addAtMany(r *record, s *stop, classes []class) {
 	if len(a.flips) <= len(at) {
 		a.flips = make([]Lanes, 2*len(at)+1)
 	}
-	at[0].within.dark += int64(len(r.laneOf)) * second
+	at[0].within.dark += a.part.lanesIn(r) * second
 	for _, p := range r.piecesOf(s.hour) {
 		w, from, to := &weights[p.kind()], p.from(), p.to()
 		b, first, end := &classes[r.classOf[p.rank()]][w.doubt&3], int(s.next[from]), int(s.next[to])
@@ -228,6 +234,9 @@ func (a *adder) addEarly(r *record, edge int, unread Lanes) {
 	e := &a.edges[edge]
 	if e.inRow == 0 {
 		return
+	}
+	if a.part != nil {
+		unread = Either(unread, a.part.leftOut)
 	}
 	sets := &a.phases[e.phase]
 	if sets.of != r.cast || sets.offset != e.inRow {

@@ -20,6 +20,7 @@ type curve struct {
 	days   int
 	// records has each sheaf's days, one sheaf after another.
 	records []*record
+	parts   []*part // of each of those, or nil
 }
 
 func (c *curve) Period() int64 { return c.period }
@@ -66,6 +67,9 @@ type curveRoom struct {
 	bases [dayHours]int32
 	// levels has the narrow observed level and its bounds, where they differ from the sure one.
 	levels [3][]int32
+
+	sieve   sieve
+	changes changes
 }
 
 var curveRooms = sync.Pool{New: func() any { return new(curveRoom) }}
@@ -160,6 +164,10 @@ func (c *curve) addNarrow(room *curveRoom, in stint) (sure []int32) {
 			continue
 		}
 		next, each := c.askAhead(i, first, end), int64(r.in(c.scale))
+		if c.parts[i] != nil {
+			addDoubts(c, &room.narrow, room.sieve.siftHours(r, c.parts[i], first, end), in)
+			continue
+		}
 		for h, from := first, first; h < end; h++ {
 			width := r.hours[h].width
 			room.bases[h] = int32(r.hours[h].least * each)
@@ -175,6 +183,7 @@ func (c *curve) addNarrow(room *curveRoom, in stint) (sure []int32) {
 		}
 		addDoubts(c, &room.narrow, r, in)
 	}
+	c.addNarrowParts(room, in)
 	clear(room.sure[first*hourSlots : in.from])
 	clear(room.sure[in.from+in.n : end*hourSlots])
 	return room.sure[in.from:][:in.n]
@@ -186,12 +195,19 @@ func (c *curve) addWide(room *curveRoom, to *vector.Sums, in stint) (size float6
 	room.wide.used = [doubtSums]bool{}
 	for i := in.day; i < len(c.records); i += c.days {
 		r := c.records[i]
-		if r != nil {
-			c.addLevels(to, r, c.askAhead(i, first, end), in)
-			addDoubts(c, &room.wide, r, in)
-			size += r.size * r.in(c.scale)
+		if r == nil {
+			continue
 		}
+		next := c.askAhead(i, first, end)
+		if c.parts[i] == nil {
+			c.addLevels(to, r, next, in)
+		} else {
+			r = room.sieve.siftHours(r, c.parts[i], first, end)
+		}
+		addDoubts(c, &room.wide, r, in)
+		size += r.size * r.in(c.scale)
 	}
+	c.addWideParts(room, to, in)
 	return size
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/totals/contour"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -23,9 +24,11 @@ type maker struct {
 	// unfit has the lanes that have kept a record from being made.
 	unfit Lanes
 
-	cover  view.Cover
-	shares []int16
-	own    [tile.MaxColumns]readings // by lane
+	families division
+	each     []*vector.Sums // of the tracer's sums
+	cover    view.Cover
+	shares   []int16
+	own      [tile.MaxColumns]readings // by lane
 	// untimed has the lanes whose rows in some file are not the record's.
 	untimed          Lanes
 	earliest, latest [dayfile.MaxLanes]int32
@@ -38,10 +41,11 @@ type maker struct {
 }
 
 // derive returns the record of some lanes in a day, or nil if it finds any unfit. The record shares the cast of a
-// neighbour, which may be nil, if it can. Where a file has totals of these very lanes, no reading is read.
-func (m *maker) derive(lanes Lanes, midnight int64, limits []model.Limits, neighbour *record, declared *inventory.Snapshot) (_ *record, err error) {
+// neighbour, which may be nil, if it can. If they are one family, and a file has their totals, no reading is read.
+func (m *maker) derive(lanes Lanes, families division, midnight int64, limits []model.Limits, neighbour *record, declared *inventory.Snapshot) (_ *record, err error) {
 	r := newRecord(lists{summary: summary{midnight: midnight}})
-	m.begin(m.roster.pace, r.day())
+	m.families = families
+	m.begin(m.roster.pace, r.day(), max(families.count(), 1))
 	r.blind, err = m.blindIn(lanes, r.day(), declared)
 	if err == nil {
 		err = m.gather(lanes)
@@ -52,6 +56,7 @@ func (m *maker) derive(lanes Lanes, midnight int64, limits []model.Limits, neigh
 	m.prefetchHoles(lanes, r.day())
 	rank := 0
 	for lane := range lanes.All {
+		m.turnTo(int(m.indexOf[lane]))
 		if !m.trace(r, lane, rank) {
 			include(&m.unfit, lane)
 			return nil, nil
@@ -88,9 +93,13 @@ func (m *maker) gather(lanes Lanes) error {
 	for i, lane := range m.laneAt {
 		m.shares[i] = -1
 		if lanes.Has(int(lane)) {
-			m.shares[i] = 0
+			m.shares[i] = int16(m.families.familyOf(int(lane)))
 			m.own[lane].reset()
 		}
+	}
+	m.each = m.each[:0]
+	for i := range m.sums {
+		m.each = append(m.each, &m.sums[i])
 	}
 	m.cover.Begin(&m.Reader, 0, m.shares)
 	defer m.cover.End()
@@ -124,6 +133,7 @@ func (m *maker) gatherIn(span model.Span, addGroup func(*view.Group, *dayfile.Gr
 		run, ok := whole.Within(span)
 		if ok && isEmpty(m.unfit) {
 			own := &m.own[m.laneAt[column]]
+			m.turnTo(column)
 			m.addTimes(own, &run)
 			m.addStanding(own, &run)
 			m.blame(column)
@@ -135,15 +145,19 @@ func (m *maker) gatherIn(span model.Span, addGroup func(*view.Group, *dayfile.Gr
 		}
 		var runs []model.Fact
 		runs, err = m.BareRuns(column, span)
+		m.turnTo(column)
 		m.addRuns(&m.own[m.laneAt[column]], &m.Sources[column], runs)
 		m.blame(column)
 	}
 	return err
 }
 
+// turnTo has the tracer add levels to the family of a column.
+func (m *maker) turnTo(column int) { m.levels = &m.sums[m.shares[column]] }
+
 // blame follows the levels of a column. If the sum is no longer a whole number of units, its lane is unfit.
 func (m *maker) blame(column int) {
-	if !m.levels.Plain() {
+	if !m.sums[m.shares[column]].Plain() {
 		include(&m.unfit, int(m.laneAt[column]))
 	}
 }
@@ -166,9 +180,9 @@ func (m *maker) addGroup(g *view.Group, file *dayfile.Group) error {
 	switch {
 	case err != nil:
 	case g.Totalled:
-		err = file.AddLevels(&m.levels, 0)
+		err = file.AddLevels(m.each[g.Shares[0]], 0)
 	default:
-		err = tile.AddChainLevels(file, g.Shares, 0, []*vector.Sums{&m.levels})
+		err = tile.AddChainLevels(file, g.Shares, 0, m.each)
 	}
 	if err != nil {
 		return err
@@ -217,7 +231,12 @@ const largeUnits = 1 << 24
 
 // scaleOf returns the coarsest scale for what the tracer has of some lanes, and for their limits.
 func (m *maker) scaleOf(lanes Lanes, limits []model.Limits) scale {
-	s := scale{places: m.levels.Places()}
+	var s scale
+	var size float64
+	for i := range m.sums {
+		least, greatest := vector.Extremes(m.sums[i].Units)
+		s.places, size = max(s.places, m.sums[i].Places()), size+max(greatest, -least)
+	}
 	eachValue := func(visit func(float64)) {
 		var last model.Limits
 		for lane := range lanes.All {
@@ -237,13 +256,14 @@ func (m *maker) scaleOf(lanes Lanes, limits []model.Limits) scale {
 		places, _ := exact.Places(v)
 		s.places = max(s.places, places)
 	})
-	least, greatest := vector.Extremes(m.levels.Units)
-	if s.places > 0 || max(greatest, -least) < largeUnits {
+	if s.places > 0 || size < largeUnits {
 		return s
 	}
 	var union int64
-	for _, units := range m.levels.Units {
-		union |= int64(units)
+	for i := range m.sums {
+		for _, units := range m.sums[i].Units {
+			union |= int64(units)
+		}
 	}
 	eachValue(func(v float64) {
 		if math.Abs(v) < mostUnits {
@@ -260,7 +280,7 @@ const mostUnits = 1 << 52
 // castOf returns the cast for what the tracer has of some lanes, or nil if any is unfit.
 func (m *maker) castOf(lanes Lanes, limits []model.Limits, neighbour *record) *cast {
 	s := m.scaleOf(lanes, limits)
-	if neighbour != nil && neighbour.lanes == lanes && neighbour.scale == s && m.suits(neighbour.cast) {
+	if neighbour != nil && neighbour.lanes == lanes && neighbour.scale == s && neighbour.families == m.families && m.suits(neighbour.cast) {
 		return neighbour.cast
 	}
 	c, unfit := newCast(lanes, s, limits)
@@ -268,6 +288,7 @@ func (m *maker) castOf(lanes Lanes, limits []model.Limits, neighbour *record) *c
 		m.unfit = unfit
 		return nil
 	}
+	c.families = m.families
 	for rank, lane := range c.laneOf {
 		c.widen(rank, m.own[lane].padded())
 	}
@@ -288,15 +309,25 @@ func (m *maker) suits(c *cast) bool {
 
 // fillDraft gives the draft all that the tracer has of a day, in the scale of a cast. It fails if lanes are unfit.
 func (m *maker) fillDraft(c *cast) (ok bool) {
-	d, each := &m.draft, exact.Power(c.places-m.levels.Places())
-	least, greatest := vector.Extremes(m.levels.Units)
-	if max(greatest, -least)*each >= mostUnits {
-		m.unfit = c.lanes
-		return false
-	}
-	d.reset(m.pace)
-	for i, units := range m.levels.Units {
-		d.levels[i] = int64(units*each) >> (c.shift & 63)
+	d, size := &m.draft, 0.0
+	d.reset(m.pace, c.families.count())
+	clear(d.levels)
+	for family := range m.sums {
+		sums := &m.sums[family]
+		each := exact.Power(c.places - sums.Places())
+		least, greatest := vector.Extremes(sums.Units)
+		size += max(greatest, -least) * each
+		if size >= contour.Most {
+			m.unfit = c.lanes
+			return false
+		}
+		for h := range dayHours {
+			own, all := d.openFamily(family, h)[:d.hourSlots], d.levelsOf(h)
+			for i, units := range sums.Units[h*d.hourSlots:][:len(own)] {
+				own[i] = int64(units*each) >> (c.shift & 63)
+				all[i] += own[i]
+			}
+		}
 	}
 	for h := range d.open {
 		d.open[h], d.pieces[h], d.held[h] = true, append(d.pieces[h][:0], m.pieces[h]...), d.held[h][:0]

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/query/totals/contour"
 )
 
 // draft is some hours of a record that is being made. It reuses its memory.
@@ -16,15 +17,59 @@ type draft struct {
 	levels    []int64 // by the slot of the day
 	pieces    [dayHours][]piece
 	held      [dayHours][]heldLevel
+	// byFamily has the levels of each family, hour by hour. Of each hour, opened has a bit for the families that it has.
+	byFamily []int64
+	opened   [dayHours]uint64
 
+	contours contour.Writer
 	codes    []byte
 	narrow   []int32
 	silences []silence
 }
 
-func (d *draft) reset(p pace) {
+func (d *draft) reset(p pace, families int) {
 	d.hourSlots, d.open = p.hourSlots(), [dayHours]bool{}
 	d.levels = buffers.Sized(d.levels, dayHours*d.hourSlots)
+	d.byFamily, d.opened = buffers.Sized(d.byFamily, max(families, 1)*dayHours*d.shape().Stride()), [dayHours]uint64{}
+}
+
+func (d *draft) shape() contour.Shape { return contour.Shape(d.hourSlots) }
+
+// openFamily returns the room for a family's levels in an hour, with the stride of a contour.
+func (d *draft) openFamily(family, h int) []int64 {
+	stride := d.shape().Stride()
+	d.opened[h] |= 1 << family
+	return d.byFamily[(family*dayHours+h)*stride:][:stride]
+}
+
+// loadFamily opens a family's hour as a record has it, unless it is open.
+func (d *draft) loadFamily(r *record, family, h int) []int64 {
+	open := d.opened[h]>>family&1 != 0
+	levels := d.openFamily(family, h)
+	if !open && r.families == (division{}) {
+		clear(levels)
+	} else if !open {
+		r.contours.Levels(levels, d.shape(), family, h)
+	}
+	return levels
+}
+
+// finishFamilies is finish for the contours.
+func (d *draft) finishFamilies(r, earlier *record) {
+	d.contours.Begin(r.families.count())
+	for h, opened := range d.opened {
+		for family := range r.families.count() {
+			if opened>>family&1 == 0 {
+				d.contours.Copy(&earlier.contours)
+				continue
+			}
+			levels := d.openFamily(family, h)[:d.hourSlots]
+			least, _ := vector.Bounds(levels)
+			r.depth = max(r.depth, float64(-least)*float64(r.families.count()))
+			d.contours.Add(levels)
+		}
+	}
+	r.contours = d.contours.Finish()
 }
 
 func (d *draft) levelsOf(h int) []int64 { return d.levels[h*d.hourSlots:][:d.hourSlots] }
@@ -75,6 +120,9 @@ func (d *draft) finish(r, earlier *record, intricate bool) {
 			next.before.addTimes(&earlier.hours[h].before, -1)
 		}
 		next.pieces, next.held = uint32(len(r.pieces)), uint32(len(r.held))
+	}
+	if r.families != (division{}) {
+		d.finishFamilies(r, earlier)
 	}
 	if intricate {
 		d.listSilences(r)

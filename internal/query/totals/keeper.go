@@ -42,8 +42,8 @@ type Keeper struct {
 	Elapsed func() time.Duration
 	books   sync.Map // of *book, by bookKey
 
-	bytes, derived, patched, loaded atomic.Int64
-	wishes                          chan Wish
+	bytes, derived, patched, loaded, parts atomic.Int64
+	wishes                                 chan Wish
 	// unsettled is how many shards have stored records that may be behind, or -1 before the first look.
 	unsettled atomic.Int64
 	// swept is when idle records were last looked for.
@@ -73,7 +73,7 @@ const fewestLanes = 4
 
 // Roster returns the roster of the slice of which some sources are selected, or nil if totals do not serve them.
 func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot) *Roster {
-	if k.Memory == 0 || !k.Audit && len(selected.Sources) < fewestLanes {
+	if k.Memory == 0 || !k.Audit && len(selected.Slice.Machines) < fewestLanes {
 		return nil
 	}
 	metric := selected.Sources[0].ID.Metric()
@@ -134,14 +134,13 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 	if b.used.Load() != now {
 		b.used.Store(now)
 	}
-	if count(s.Lanes) < fewestLanes && !k.Audit || isEmpty(s.Lanes) {
+	if count(s.Roster.fit) < fewestLanes && !k.Audit || isEmpty(s.Lanes) || !s.takesFamilies(span) {
 		return 0, false
 	}
+	s.Lanes = s.Roster.fit
 	k.sweepAfter(sweepEvery, 0)
 	days, filled := s.Roster.reached(span), b.filled.Load()
 	switch {
-	case s.Lanes != s.Roster.fit && !isEmpty(without(both(s.Roster.fit, s.Roster.aliveIn(days)), s.Lanes)):
-		return 0, false // a record has all the lanes that are alive
 	case filled != nil && filled.Intersect(days) == days:
 		return 0, true
 	case !b.latch.try(): // another question is deriving or patching
@@ -195,6 +194,9 @@ func (k *Keeper) Collect(out chan<- prometheus.Metric) {
 func (k *Keeper) Stats() (bytes, derived, patched int64) {
 	return k.bytes.Load(), k.derived.Load(), k.patched.Load()
 }
+
+// Parts returns how often a part of a slice has been read from its families.
+func (k *Keeper) Parts() int64 { return k.parts.Load() }
 
 // Loaded returns how many stored records have been proved to hold.
 func (k *Keeper) Loaded() int64 { return k.loaded.Load() }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/query/totals/contour"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -44,7 +45,7 @@ func (m *maker) patch(old *record, changes []view.Change) (*record, error) {
 		return nil, nil
 	}
 	r := newRecord(old.lists)
-	m.draft.reset(m.roster.pace)
+	m.draft.reset(m.roster.pace, r.families.count())
 	for _, c := range changes {
 		in := c.Intersect(old.day())
 		if !old.lanes.Has(c.Source) || in.Empty() {
@@ -71,7 +72,7 @@ func (m *maker) patchLane(r, old *record, lane int, window model.Span) (ok bool,
 	defer clear(runs)
 	own, rank := &m.own[lane], r.rankOf(lane)
 	own.reset()
-	m.begin(m.roster.pace, window)
+	m.begin(m.roster.pace, window, 1)
 	m.addRuns(own, m.facts(lane), runs)
 	if !m.trace(r, lane, rank) || m.levels.Places() > r.places {
 		return false, nil
@@ -87,7 +88,8 @@ func (m *maker) patchLane(r, old *record, lane int, window model.Span) (ok bool,
 	first, end := int((window.From-r.midnight)/m.period), int((window.To-r.midnight)/m.period)
 	for h := first / hourSlots; h*hourSlots < end; h++ {
 		m.draft.load(old, h)
-		if !m.replace(r.cast, h, uint8(rank), first-h*hourSlots, end-h*hourSlots) || !m.moveHeld(r.cast, h) {
+		family := m.draft.loadFamily(old, r.families.familyOf(lane), h)
+		if !m.replace(r.cast, h, uint8(rank), family, first-h*hourSlots, end-h*hourSlots) || !m.moveHeld(r.cast, h) {
 			return false, nil
 		}
 	}
@@ -95,8 +97,8 @@ func (m *maker) patchLane(r, old *record, lane int, window model.Span) (ok bool,
 }
 
 // replace puts the tracer's pieces in place of those that a rank has in some slots, which are counted from an hour of the
-// draft and may reach beyond it. It fails if a level does not fit the scale of a cast.
-func (m *maker) replace(c *cast, h int, rank uint8, from, to int) (ok bool) {
+// draft and may reach beyond it. It adds to the levels of the rank's family too. It fails if a level does not fit the scale of a cast.
+func (m *maker) replace(c *cast, h int, rank uint8, family []int64, from, to int) (ok bool) {
 	d := &m.draft
 	levels, each := d.levelsOf(h), exact.Power(c.places-m.levels.Places())
 	for _, p := range d.pieces[h] {
@@ -106,7 +108,8 @@ func (m *maker) replace(c *cast, h int, rank uint8, from, to int) (ok bool) {
 		for slot := max(p.from(), from); slot < min(p.to(), to); slot++ {
 			digits := m.levels.Units[slot-from] * each
 			levels[slot] += int64(digits) >> (c.shift & 63)
-			if math.Abs(digits)+math.Abs(float64(levels[slot]<<(c.shift&63))) >= mostUnits || int64(digits)&(1<<c.shift-1) != 0 {
+			family[slot] += int64(digits) >> (c.shift & 63)
+			if math.Abs(digits)+float64(max(levels[slot], -levels[slot], family[slot], -family[slot])<<(c.shift&63)) >= contour.Most || int64(digits)&(1<<c.shift-1) != 0 {
 				return false
 			}
 		}

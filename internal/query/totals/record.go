@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/query/totals/contour"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -42,14 +43,17 @@ type lists struct {
 	// counts has each of the dayCounts for each rank, as one row after another.
 	counts   []uint16
 	silences []silence // of intricate lanes, lane by lane
+	// contours has the sure level of each family.
+	contours contour.Day
 	summary
 }
 
 // summary is the part of a record that has one size, and no pointers.
 type summary struct {
 	midnight int64
-	// size is no less than the level, or what the doubts add to it, in any slot.
-	size float64
+	// size is no less than the level, or what the doubts add to it, in any slot. The families that lie below 0 add up to no
+	// more than depth, so no sum of families is larger than both together.
+	size, depth float64
 	// sparse has the lanes with holes that neither pieces nor silences may count, and blind those that were [model.LevelSource.Blind].
 	sparse, blind tile.Set
 }
@@ -66,9 +70,10 @@ type hour struct {
 type cast struct {
 	lanes tile.Set
 	scale
-	laneOf  []uint8 // by rank
-	classOf []uint8 // by rank
-	classes []class
+	laneOf   []uint8 // by rank
+	classOf  []uint8 // by rank
+	classes  []class
+	families division
 	// A lane's readings lie so far into their rows, by rank. Both lists are padded to whole vectors.
 	earliest, latest []int32
 	// simple tells that a lane in any doubt adds only its upperOf to the bounds, besides infinities that all lanes have alike.
@@ -301,7 +306,7 @@ func (r *record) bytes() int64 {
 		return 0
 	}
 	own := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts) + 6*cap(r.silences)
-	own += int(unsafe.Sizeof(*r.hours))
+	own += cap(r.contours.Table) + int(unsafe.Sizeof(*r.hours))
 	if r.place != nil {
 		own = int(unsafe.Sizeof(*r.place))
 	}

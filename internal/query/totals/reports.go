@@ -75,6 +75,7 @@ func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span)
 		}
 	}
 	c.flush(p)
+	c.ends = slices.DeleteFunc(c.ends, func(d doubt) bool { return !lanes.Has(d.lane) })
 }
 
 // addPieces adds the holes of some slots, and the unread slots of some rows. Both lie in a record's day. With a sign of -1

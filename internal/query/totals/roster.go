@@ -3,6 +3,7 @@ package totals
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -32,6 +33,8 @@ type Roster struct {
 	unusual Lanes
 	// unfit has the lanes whose facts have been found not to suit a record.
 	unfit Lanes
+	// families divides the fit lanes.
+	families func() []Lanes
 }
 
 // pace is the length of a slot, and that of a row, in which a lane has at most one reading.
@@ -85,6 +88,7 @@ func newRoster(b *book, declared []catalog.Source, revision uint64, horizon int6
 			include(&r.unusual, lane)
 		}
 	}
+	r.families = sync.OnceValue(r.findFamilies)
 	return r
 }
 

@@ -20,4 +20,12 @@ func count(a Lanes) int {
 	return bits.OnesCount64(a[0]) + bits.OnesCount64(a[1]) + bits.OnesCount64(a[2]) + bits.OnesCount64(a[3])
 }
 
+// lowest returns the first lane of a set that is not empty.
+func lowest(a Lanes) (lane int) {
+	for a[lane/64] == 0 {
+		lane += 64
+	}
+	return lane + bits.TrailingZeros64(a[lane/64])
+}
+
 func include(a *Lanes, lane int) { a[uint8(lane)/64] |= 1 << (uint8(lane) % 64) }

@@ -17,6 +17,8 @@ type Settling struct {
 	Inventory *inventory.Snapshot
 	// Rosters are those of the shard's slices, metric by metric.
 	Rosters []*Roster
+	// Files that end by DividedAfter get no families, which take three quarters of the bytes.
+	DividedAfter int64
 	// Run does a step, which takes about a millisecond.
 	Run func(step func(*Worker) error) error
 }
@@ -55,7 +57,9 @@ func (s *Settling) isCurrent(f *shelf, days model.Span) (current bool, err error
 					return err
 				}
 				for i, p := range proofs {
-					current = current && (p.proof == 0 || c.find(p) != nil || w.isUnfiled(days.From+int64(i)*model.Day))
+					found := c.find(p)
+					holds := found != nil && found.families == s.divide(r.latest(), p.lanes, days).hash()
+					current = current && (p.proof == 0 || holds || w.isUnfiled(days.From+int64(i)*model.Day))
 				}
 				current = current && !slices.ContainsFunc(c.slips, func(s slip) bool { return s.midnight < r.horizon })
 			}
@@ -63,6 +67,14 @@ func (s *Settling) isCurrent(f *shelf, days model.Span) (current bool, err error
 		})
 	}
 	return current && (f == nil || books == len(f.headings)), err
+}
+
+// divide returns the families with which some lanes are stored in the file of some days.
+func (s *Settling) divide(r *Roster, lanes Lanes, days model.Span) division {
+	if model.Floor(days.From, fileDays)+fileDays <= s.DividedAfter {
+		return division{}
+	}
+	return r.divide(lanes)
 }
 
 // provedTogether is how many books a step proves.
@@ -144,7 +156,9 @@ func (s *Settling) gatherFit(w *Worker, r *Roster, old *shelf, days model.Span) 
 	}
 	records, c := make([]*record, len(proofs)), old.catalogueOf(r.name())
 	for i, own := range old.recordsOf(&c, proofs, limits) {
-		records[i] = own
+		if own.families == s.divide(r, own.lanes, days) {
+			records[i] = own
+		}
 	}
 	if !w.checker.checkAll(records, allBlocks, ticks.Add(1), keeper.now()) {
 		clear(records)
@@ -157,7 +171,7 @@ func (s *Settling) gatherFit(w *Worker, r *Roster, old *shelf, days model.Span) 
 		}
 		if own == nil {
 			m.unfit = Lanes{}
-			own, err = m.derive(proofs[i].lanes, midnight, limits, neighbour, s.Inventory)
+			own, err = m.derive(proofs[i].lanes, s.divide(r, proofs[i].lanes, days), midnight, limits, neighbour, s.Inventory)
 			keeper.derived.Add(1)
 		}
 		if err != nil {
@@ -174,6 +188,7 @@ func (s *Settling) gatherFit(w *Worker, r *Roster, old *shelf, days model.Span) 
 // release drops the records of some days, since the stored ones take less memory.
 func (b *book) release(days []int64) {
 	b.missed.Store(false)
+	b.undividedTo.Store(0)
 	if len(days) == 0 || !b.latch.take() {
 		return
 	}

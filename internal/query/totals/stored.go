@@ -19,7 +19,7 @@ const fileDays = view.DerivedDays * model.Day
 
 // meaning must rise whenever a record of the same facts gets other bytes. Files with another, or from another kind of
 // processor, count as absent.
-const meaning = 1
+const meaning = 2
 
 var layout = func() uint64 {
 	order := binary.NativeEndian.Uint64([]byte("LCNTOTAL"))
@@ -30,6 +30,8 @@ var layout = func() uint64 {
 const (
 	figuresBlock = iota // all that whole hours need
 	slotsBlock
+	areasBlock // of the families
+	contoursBlock
 	blockKinds
 )
 
@@ -48,12 +50,13 @@ type column struct {
 	}
 }
 
-const columnCount = 6
+const columnCount = 8
 
 func (r *record) columns() [columnCount]column {
 	return [...]column{
 		{figuresBlock, hoursOf{r}}, {figuresBlock, listOf(&r.counts)}, {figuresBlock, listOf(&r.silences)},
 		{slotsBlock, listOf(&r.pieces)}, {slotsBlock, listOf(&r.held)}, {slotsBlock, listOf(&r.codes)},
+		{areasBlock, listOf(&r.contours.Table)}, {contoursBlock, listOf(&r.contours.Hours)},
 	}
 }
 
@@ -99,8 +102,9 @@ func sectionAt(at int64, b []byte) section { return section{at, uint32(len(b)), 
 
 // slip is what a file's catalogue says of a record.
 type slip struct {
-	lanes Lanes
-	proof uint64
+	lanes    Lanes
+	proof    uint64
+	families uint64 // their hash
 	summary
 	blocks [blockKinds]section
 	sizes  [columnCount]uint32
@@ -128,6 +132,7 @@ func (c *catalogue) find(p proved) *slip {
 // appendCast appends what a cast has besides its lanes and their limits.
 func appendCast(b []byte, c *cast) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(c.places)), uint64(c.shift))
+	b = append(binary.AppendUvarint(b, uint64(len(c.families.text()))), c.families.text()...)
 	for rank := range c.laneOf {
 		b = binary.AppendVarint(binary.AppendUvarint(b, uint64(c.earliest[rank])), int64(c.latest[rank]-c.earliest[rank]))
 	}
@@ -137,6 +142,7 @@ func appendCast(b []byte, c *cast) []byte {
 func (c *catalogue) castOf(s *slip, limits []model.Limits) *cast {
 	r := codec.Reader{B: c.casts[s.cast:]}
 	made, _ := newCast(s.lanes, scale{int(r.Uvarint()), int(r.Uvarint())}, limits) // the limits are in the proof, so they fit
+	made.families = divisionOf(string(r.Sized()))
 	for rank := range made.laneOf {
 		made.earliest[rank] = int32(r.Uvarint())
 		made.latest[rank] = made.earliest[rank] + int32(r.Varint())
@@ -233,6 +239,7 @@ func (w *fileWriter) add(name uint64, records []*record, proofs []proved) error 
 	for i, r := range records {
 		s := &c.slips[i]
 		s.lanes, s.proof, s.summary, s.cast = r.lanes, proofs[i].proof, r.summary, int64(len(c.casts))
+		s.families = r.families.hash()
 		if i > 0 && r.cast == records[i-1].cast {
 			s.cast = c.slips[i-1].cast
 		} else {

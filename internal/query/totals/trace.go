@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
@@ -23,8 +24,9 @@ type tracer struct {
 	pace
 	midnight int64
 	window   model.Span
-	// levels has the sum of the sure levels in each slot of the window.
-	levels vector.Sums
+	// sums has the sum of each family's sure levels in each slot of the window. Levels is the one that a lane is added to.
+	sums   []vector.Sums
+	levels *vector.Sums
 	pieces [dayHours][]piece
 	held   [dayHours][]heldValue
 	// sparse tells that a lane has had a hole that neither its pieces nor its silences count.
@@ -40,9 +42,13 @@ type heldValue struct {
 	value float64
 }
 
-func (t *tracer) begin(p pace, window model.Span) {
+func (t *tracer) begin(p pace, window model.Span, families int) {
 	t.pace, t.midnight, t.window = p, model.Floor(window.From, model.Day), window
-	t.levels.Reset(zeroed(t.levels.Units, int(window.Length()/p.period)))
+	t.sums = buffers.Sized(t.sums, families)
+	for i := range t.sums {
+		t.sums[i].Reset(zeroed(t.sums[i].Units, int(window.Length()/p.period)))
+	}
+	t.levels = &t.sums[0]
 	for h := range t.pieces {
 		t.pieces[h], t.held[h] = t.pieces[h][:0], t.held[h][:0]
 	}

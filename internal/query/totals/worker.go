@@ -23,10 +23,12 @@ type Worker struct {
 	sheaf *Sheaf
 	state state
 	holed snapshot
+	own   []*part // of each of the state's records, or nil
 
-	// waiting has the sheaves that Flush will add, and records their days.
+	// waiting has the sheaves that Flush will add, and records their days, each with its part.
 	waiting []waiting
 	records []*record
+	parts   []*part
 	lives   []sharedLife
 
 	// The lanes of the open sheaf whose pieces do not count all their holes: the plain ones with sparse gaps, the intricate
@@ -80,7 +82,7 @@ func extentOf(records []*record) (e extent) {
 	}
 	for _, r := range records {
 		if r != nil {
-			e.size, e.lanes = max(e.size, max(r.size, 1)*r.in(e.scale)), max(e.lanes, int64(len(r.laneOf)))
+			e.size, e.lanes = max(e.size, max(r.size+r.depth, 1)*r.in(e.scale)), max(e.lanes, int64(len(r.laneOf)))
 		}
 	}
 	return e
@@ -127,6 +129,10 @@ func (w *Worker) Open(ctx context.Context, shard view.Shard, s *Sheaf, q *Questi
 	}
 	w.addLives(share)
 	w.waiting, w.records = append(w.waiting, waiting{*s, shard, len(w.records), bounds}), append(w.records, w.state.records...)
+	w.parts = append(w.parts, w.own...)
+	if hasParts(w.own) {
+		s.Roster.book.keeper.parts.Add(1)
+	}
 	return true, nil
 }
 
@@ -137,7 +143,11 @@ func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayLis
 	w.holed.close()
 	w.state.records = nil
 	roster, lanes := w.sheaf.Roster, w.sheaf.Lanes
-	err := roster.book.read(ctx, &w.state, &w.maker, shard, w.sheaf, q)
+	err := roster.book.read(ctx, &w.state, &w.maker, shard, &Sheaf{roster, roster.fit}, q)
+	if err != nil {
+		return blind, err
+	}
+	err = w.findParts(q)
 	if err != nil {
 		return blind, err
 	}
@@ -179,7 +189,7 @@ func (w *Worker) findUncounted(q *Question) {
 			sparse, blind = Either(sparse, r.sparse), Either(blind, r.blind)
 		}
 	}
-	intricate := both(w.sheaf.Lanes, roster.intricate)
+	sparse, intricate := both(sparse, w.sheaf.Lanes), both(w.sheaf.Lanes, roster.intricate)
 	if !isEmpty(intricate) {
 		intricate = both(intricate, roster.aliveIn(q.Whole(roster.period)))
 	}
@@ -211,7 +221,7 @@ func (w *Worker) checkBlind(blind Lanes, q *Question) bool {
 			continue
 		}
 		// A lane that no longer carries anything over is no candidate.
-		compared := Either(roster.mayBeBlind(both(candidates, r.lanes), r.day()), without(r.blind, roster.carried))
+		compared := Either(roster.mayBeBlind(both(candidates, r.lanes), r.day()), without(both(r.blind, w.sheaf.Lanes), roster.carried))
 		differ := Either(without(both(blind, compared), r.blind), without(both(r.blind, compared), blind))
 		for lane := range differ.All {
 			if roster.book.latch.take() {
@@ -277,6 +287,7 @@ func (w *Worker) Holes(lane int, span model.Span) []model.Hole {
 func (w *Worker) Close() {
 	w.holed.close()
 	clear(w.state.reached)
+	clear(w.own)
 	w.sheaf, w.state.reached, w.state.records = nil, w.state.reached[:0], nil
 }
 
@@ -301,6 +312,8 @@ func (w *Worker) Flush(q *Question, share *level.Share, finish bool) (err error)
 func (w *Worker) Forget() {
 	clear(w.waiting)
 	clear(w.records)
+	clear(w.parts)
+	w.parts = w.parts[:0]
 	clear(w.adder.phases)
 	w.waiting, w.records, w.lives, w.adder.plan = w.waiting[:0], w.records[:0], w.lives[:0], nil
 }
@@ -309,22 +322,25 @@ func (w *Worker) Forget() {
 func (w *Worker) addTogether(q *Question, p *plan, e extent, sheaves []waiting, share *level.Share, finish bool) error {
 	a, days := &w.adder, int(q.Whole(model.Day).Length()/model.Day)
 	a.reset(p, e, q.additive())
-	records := w.records[sheaves[0].first:][:days*len(sheaves)]
+	records, parts := w.records[sheaves[0].first:][:days*len(sheaves)], w.parts[sheaves[0].first:][:days*len(sheaves)]
 	for i := range sheaves {
-		a.addSheaf(records[i*days:][:days], records[(i+1)*days:min((i+2)*days, len(records))])
+		a.addSheaf(records[i*days:][:days], records[(i+1)*days:min((i+2)*days, len(records))], parts[i*days:])
 		err := w.settleDoubts(sheaves[i].shard, sheaves[i].Roster, a.doubts, func(edge int) int64 { return p.timeOf(&p.edges[edge]) },
 			func(d doubt) { a.at[d.edge].early++ })
 		if err != nil {
 			return err
 		}
 	}
+	if a.values && hasParts(parts) {
+		a.addParts(records, parts, days)
+	}
 	a.addTo(share, finish)
-	switch c := (curve{p.pace, e, p.origin, days, records}); {
+	switch c := (curve{p.pace, e, p.origin, days, records, parts}); {
 	case q.additive():
 	case finish && c.isNarrow() && (q.Then == model.ThenMin || q.Then == model.ThenMax):
 		c.givePeaks(share)
 	default:
-		c.records = slices.Clone(records)
+		c.records, c.parts = slices.Clone(records), slices.Clone(parts)
 		share.AddSlotted(new(c))
 	}
 	return nil

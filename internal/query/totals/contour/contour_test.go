@@ -1,0 +1,86 @@
+package contour
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+)
+
+// wander returns a day of levels that drift, stand still, drop to 0 and leap.
+func wander(rng *rand.Rand, s Shape) []int64 {
+	levels := make([]int64, dayHours*int(s))
+	var level, reach, drift int64
+	for i := range levels {
+		if i == 0 || rng.IntN(3*int(s)) == 0 {
+			reach = int64(1)<<rng.IntN(1+rng.IntN(53)) - 1
+			drift, level = reach*rng.Int64N(3)/2, level*rng.Int64N(2)
+		}
+		level += rng.Int64N(reach+1) - drift
+		if rng.IntN(100) == 0 && reach > 0 {
+			level = rng.Int64N(2*Most) - Most>>rng.IntN(2)
+		}
+		level = min(max(level, 1-Most), Most-1)
+		levels[i] = level
+	}
+	return levels
+}
+
+func write(w *Writer, s Shape, levels ...[]int64) Day {
+	w.Begin(len(levels))
+	for hour := range dayHours {
+		for _, own := range levels {
+			w.Add(own[hour*int(s):][:s])
+		}
+	}
+	return w.Finish()
+}
+
+func TestADayGivesBackEverySumOfLevelsAndItsArea(t *testing.T) {
+	var w Writer
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		s := []Shape{1, 2, 12, 60, 120, 720}[rng.IntN(6)]
+		levels := make([][]int64, 1+rng.IntN(5))
+		for i := range levels {
+			levels[i] = wander(rng, s)
+		}
+		d, set, factor := write(&w, s, levels...), rng.Uint64N(1<<len(levels)), rng.Int64N(21)-10
+		var area int64
+		w.Begin(len(levels))
+		for hour := range dayHours {
+			got, want, slots := make([]int64, s.Stride()), make([]int64, s), 1+rng.IntN(int(s))
+			for i, own := range levels {
+				for slot, level := range own[hour*int(s):][:int(s)*int(set>>i&1)] {
+					want[slot], area = want[slot]+level*factor, area+level
+				}
+				w.Copy(&d)
+			}
+			d.AddChanges(got, s, set, hour, slots, factor)
+			vector.AddUp(got)
+			if !slices.Equal(got[:slots], want[:slots]) || d.Before(set, hour+1) != area {
+				t.Fatalf("hour %d has %v and ends with the area %d, and not %v and %d", hour, got[:slots], d.Before(set, hour+1), want[:slots], area)
+			}
+		}
+		if !reflect.DeepEqual(w.Finish(), d) {
+			t.Fatal("a copy has other bytes")
+		}
+	}
+}
+
+func TestSmallStepsTakeFewBits(t *testing.T) {
+	const s = 120
+	rng, levels := rand.New(rand.NewPCG(5, 6)), make([]int64, dayHours*s)
+	level := int64(1000)
+	for i := range levels {
+		level += rng.Int64N(15) - 7
+		levels[i] = level - int64(i/50%2*300)
+	}
+	d := write(new(Writer), s, levels)
+	bits := 8 * float64(len(d.Table)+len(d.Hours)) / float64(len(levels))
+	if bits > 5.2 {
+		t.Errorf("a slot takes %.2f bits", bits)
+	}
+}

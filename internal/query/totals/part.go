@@ -1,0 +1,342 @@
+package totals
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/query/totals/contour"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A sheaf that has only some lanes of a record reads it in two passes. A sieve leaves their pieces, as a record without levels
+// within its hours. The changes of their families are then added up over all the sheaves of a share, and become levels once.
+
+// part is some families of the records that have the same lanes and families.
+type part struct {
+	families uint64
+	// ranks has those of the sheaf's lanes, which are so many, and leftOut all others.
+	ranks, leftOut Lanes
+	lanes          int64
+}
+
+func newPart(of *cast, lanes Lanes, families uint64) *part {
+	p := &part{families: families, lanes: int64(count(both(of.lanes, lanes)))}
+	for rank, lane := range of.laneOf {
+		p.ranks[rank/64] |= lanes[lane/64] >> (lane % 64) & 1 << (rank % 64)
+	}
+	p.leftOut = Lanes{^p.ranks[0], ^p.ranks[1], ^p.ranks[2], ^p.ranks[3]}
+	return p
+}
+
+// lanesIn returns how many lanes a part, which may be nil for all, has of a record.
+func (p *part) lanesIn(r *record) int64 {
+	if p == nil {
+		return int64(len(r.laneOf))
+	}
+	return p.lanes
+}
+
+func hasParts(parts []*part) bool {
+	return slices.ContainsFunc(parts, func(p *part) bool { return p != nil })
+}
+
+// others returns the lanes of the roster that a sheaf leaves out, and that may have a level in a span. The rest add nothing
+// there, so a sheaf may take them or not.
+func (s *Sheaf) others(span model.Span) Lanes {
+	others := without(s.Roster.fit, s.Lanes)
+	if isEmpty(others) {
+		return others
+	}
+	return both(others, s.Roster.aliveIn(span.Whole(s.Roster.width)))
+}
+
+// takesFamilies tells whether a sheaf is likely to be whole families of the records in a span.
+func (s *Sheaf) takesFamilies(span model.Span) bool {
+	others := s.others(span)
+	if isEmpty(others) {
+		return true
+	}
+	return span.From >= s.Roster.book.undividedTo.Load() && !slices.ContainsFunc(s.Roster.families(), func(f Lanes) bool {
+		return !isEmpty(both(f, s.Lanes)) && !isEmpty(both(f, others))
+	})
+}
+
+// findParts sets the open sheaf's part of each of its records, or nil where it takes all. It fails if the sheaf cuts a family.
+func (w *Worker) findParts(q *Question) error {
+	others, records, b := w.sheaf.others(q.Span), w.state.records, w.sheaf.Roster.book
+	w.own = zeroed(w.own, len(records))
+	if isEmpty(others) {
+		return nil
+	}
+	var last *cast
+	var own *part
+	for i, r := range slices.Backward(records) {
+		switch {
+		case r == nil || isEmpty(both(r.lanes, others)):
+			continue
+		case isEmpty(both(r.lanes, w.sheaf.Lanes)):
+			records[i] = nil
+			continue
+		case last == nil || last.families != r.families:
+			families, ok := r.families.choose(both(r.lanes, w.sheaf.Lanes), both(r.lanes, others))
+			if !ok {
+				b.redivide(w.sheaf.Roster, r)
+				return errUnserved
+			}
+			last, own = r.cast, newPart(r.cast, w.sheaf.Lanes, families)
+		}
+		w.own[i] = own
+	}
+	if !w.checker.checkAll(records, q.familyBlocks(w.sheaf.Roster.pace), q.tick.Load(), b.keeper.now()) {
+		return errOvertaken
+	}
+	return nil
+}
+
+// familyBlocks returns those that the question reads of a part.
+func (q *Question) familyBlocks(p pace) blockSet {
+	if q.additive() && !slices.ContainsFunc(q.planFor(p).stops, func(s stop) bool { return s.inner }) {
+		return 1 << areasBlock
+	}
+	return 1<<areasBlock | 1<<contoursBlock
+}
+
+// redivide follows a record whose families have failed a question. Those in the heap that have other families than a roster
+// are derived again. Stored ones are left to [Settling].
+func (b *book) redivide(roster *Roster, r *record) {
+	if r.place != nil {
+		b.undividedTo.Store(r.day().To)
+	} else if b.latch.take() {
+		b.remove(func(e *entry) bool { return e.place == nil && e.families != roster.divide(e.lanes) })
+		b.latch.release()
+	}
+}
+
+// sieve makes a record of a part's pieces, which lasts until the next. It has no levels and no counts. It reuses its memory.
+type sieve struct {
+	record
+	room [dayHours + 1]hour
+
+	ranks vector.Sieve
+	// from is the first piece that was sifted, and heldBefore how many held levels were kept before each hour.
+	from       uint32
+	heldBefore [dayHours + 1]uint32
+}
+
+// sift keeps the pieces that a part has in the hours from one to before another. Each hour that is used must then be placed.
+func (s *sieve) sift(r *record, p *part, first, end int) {
+	s.cast, s.hours, s.summary, s.from = r.cast, &s.room, r.summary, r.hours[first].pieces
+	s.pieces, s.held = vector.Sift(&s.ranks, s.pieces[:0], r.pieces[s.from:r.hours[end].pieces], (*[4]uint64)(&p.ranks)), s.held[:0]
+	s.heldBefore = [dayHours + 1]uint32{}
+	for h := first; h < end && len(r.held) > 0; h++ {
+		for _, held := range r.heldOf(h) {
+			if p.ranks.Has(int(held.rank())) {
+				s.held = append(s.held, held)
+			}
+		}
+		s.heldBefore[h+1] = uint32(len(s.held))
+	}
+}
+
+// place says where the lists of an hour begin.
+func (s *sieve) place(r *record, h int) *hour {
+	own := &s.room[h]
+	own.pieces, own.held = uint32(s.ranks.Before(int(r.hours[h].pieces-s.from))), s.heldBefore[h]
+	return own
+}
+
+// siftHours returns a record with the pieces that a part has in the hours from one to before another, without totals.
+func (s *sieve) siftHours(r *record, p *part, first, end int) *record {
+	s.sift(r, p, first, end)
+	for h := first; h <= end; h++ {
+		s.place(r, h)
+	}
+	return &s.record
+}
+
+// sifted returns what [adder.add] needs of a record in some day of the plan.
+func (a *adder) sifted(r *record, day int) *record {
+	if a.part == nil {
+		return r
+	}
+	// Only differences count, so the hours before the first edge and after the last can be left out.
+	s, stops, first, end := &a.sieve, a.stopsOf(day), 0, dayHours
+	if day == 0 {
+		first = stops[0].hour
+	}
+	if a.days[day+1] == len(a.stops) {
+		end = stops[len(stops)-1].hour + 1
+	}
+	s.sift(r, a.part, first, end)
+	var total sums
+	var pieces, held uint32
+	hourSlots := a.part.lanes * int64(a.hourSlots()) * second
+	for i := range len(stops) + 1 {
+		h, until := dayHours, end
+		if i < len(stops) {
+			h, until = stops[i].hour, stops[i].hour
+			s.place(r, h+1)
+		}
+		next := s.place(r, until)
+		s.sumPieces(&total, s.pieces[pieces:next.pieces])
+		for _, own := range s.held[held:next.held] {
+			total.observed += own.value * int64(own.to()-own.from())
+		}
+		total.dark += hourSlots * int64(until-first)
+		if a.values {
+			total.level = r.contours.Before(a.part.families, h)
+		}
+		s.room[h].before, first, pieces, held = total, until, next.pieces, next.held
+	}
+	return &s.record
+}
+
+// sumPieces adds all the slots of some pieces of a cast to a total.
+func (c *cast) sumPieces(total *sums, pieces []piece) {
+	if !c.simple {
+		for _, p := range pieces {
+			w := &weights[p.kind()]
+			total.add(w, &c.classes[c.classOf[p.rank()]][w.doubt&3], int64(p.to()-p.from()))
+		}
+		return
+	}
+	var all vector.PieceSums
+	vector.SumPieces(&all, nil, pieces, 1<<slotBits-1, &kindFlags, c.upperOf)
+	total.missing += int64(all.Flagged[0]) + int64(all.Flagged[1])*second
+	total.lacking += int64(all.Flagged[2]) + int64(all.Flagged[3])*second
+	total.dark, total.upper = total.dark+int64(all.Flagged[4]), total.upper+all.Weighed
+	total.unbounded += int64(all.Flagged[5]) * c.classes[0][certain][noBound]
+}
+
+// changes adds up those of families in some hours of a day. It reuses its memory.
+type changes struct {
+	contour.Shape
+	wanted []wantedHour
+	sums   []int64 // a stride for each of those
+}
+
+// wantedHour is the first slots of an hour.
+type wantedHour struct{ hour, slots int }
+
+func (c *changes) of(i int) []int64 { return c.sums[i*c.Stride():][:c.Stride()] }
+
+// addUp sets the levels that the parts of some sheaves have in the wanted hours of a day, in some scale, and returns a size
+// that none exceeds. Each sheaf has so many days.
+func (c *changes) addUp(records []*record, parts []*part, day, days int, s scale) (size float64) {
+	c.sums = zeroed(c.sums, len(c.wanted)*c.Stride())
+	for i := day; i < len(parts); i += days {
+		if i+2*days < len(parts) && parts[i+2*days] != nil {
+			vector.Prefetch(records[i+2*days].contours.Table)
+		}
+		if i+days < len(parts) && parts[i+days] != nil {
+			c.prefetch(records[i+days], parts[i+days].families)
+		}
+		if parts[i] == nil {
+			continue
+		}
+		r, each := records[i], int64(1)
+		if r.scale != s {
+			each = int64(r.in(s))
+		}
+		for k, own := range c.wanted {
+			r.contours.AddChanges(c.of(k), c.Shape, parts[i].families, own.hour, own.slots, each)
+		}
+	}
+	for k, own := range c.wanted {
+		size = max(size, float64(vector.AddUp(c.of(k)[:own.slots])))
+	}
+	return size
+}
+
+func (c *changes) prefetch(r *record, families uint64) {
+	for _, own := range c.wanted {
+		vector.Prefetch(r.contours.Bytes(bits.TrailingZeros64(families), bits.Len64(families), own.hour))
+	}
+}
+
+// addParts adds the sure levels that the parts of some sheaves have within the hours of the plan's edges.
+func (a *adder) addParts(records []*record, parts []*part, days int) {
+	c := &a.changes
+	c.Shape = contour.Shape(a.hourSlots())
+	for day := range days {
+		stops := a.stopsOf(day)
+		c.wanted = c.wanted[:0]
+		for i := range stops {
+			if stops[i].inner {
+				c.wanted = append(c.wanted, wantedHour{stops[i].hour, int(a.edges[stops[i].end-1].slot) + 1})
+			}
+		}
+		if len(c.wanted) == 0 {
+			continue
+		}
+		c.addUp(records, parts, day, days, a.scale)
+		k := 0
+		for i := range stops {
+			if stops[i].inner {
+				a.addWithin(&stops[i], c.of(k))
+				k++
+			}
+		}
+	}
+}
+
+// addWithin does for the levels of a stop's hour what [adder.addLevels] does for codes.
+func (a *adder) addWithin(s *stop, levels []int64) {
+	summed := 0
+	for i := s.first; i < s.end; i++ {
+		at, slot := &a.at[i], int(a.edges[i].slot)
+		var area int64
+		for _, level := range levels[summed:slot] {
+			area += level
+		}
+		at.before.level, at.within.level, summed = at.before.level+area, at.within.level+levels[slot], slot
+	}
+}
+
+// addParts adds up the levels of the curve's parts in a stint, and returns a size that none exceeds.
+func (c *curve) addParts(s *changes, in stint) (size float64) {
+	hourSlots, parted := c.hourSlots(), false
+	for i := in.day; i < len(c.parts) && !parted; i += c.days {
+		parted = c.parts[i] != nil
+	}
+	s.Shape, s.wanted = contour.Shape(hourSlots), s.wanted[:0]
+	for h, end := c.hoursOf(in); h < end && parted; h++ {
+		s.wanted = append(s.wanted, wantedHour{h, min(in.from+in.n-h*hourSlots, hourSlots)})
+	}
+	if !parted {
+		return 0
+	}
+	return s.addUp(c.records, c.parts, in.day, c.days, c.scale)
+}
+
+// addNarrowParts adds those levels to the room's sure ones.
+func (c *curve) addNarrowParts(room *curveRoom, in stint) {
+	c.addParts(&room.changes, in)
+	for k, own := range room.changes.wanted {
+		sure := room.sure[own.hour*c.hourSlots():][:own.slots]
+		for i, level := range room.changes.of(k)[:own.slots] {
+			sure[i] += int32(level)
+		}
+	}
+}
+
+// addWideParts adds them to a column.
+func (c *curve) addWideParts(room *curveRoom, to *vector.Sums, in stint) {
+	size := c.addParts(&room.changes, in)
+	if size == 0 {
+		return
+	}
+	by, ok := to.Room(size*c.unit(), c.places)
+	for k, own := range room.changes.wanted {
+		at := own.hour*c.hourSlots() - in.from
+		levels := room.changes.of(k)[max(-at, 0):own.slots]
+		if ok {
+			vector.AddMultiples(to.Units[max(at, 0):], levels, c.unit()*by)
+			continue
+		}
+		for i, level := range levels {
+			to.Add(max(at, 0)+i, c.sum(level))
+		}
+	}
+}
