@@ -22,6 +22,10 @@ var mostPowers = func() (table [len(mostPlaces)]float64) {
 }()
 
 func (p *parts) sum() Sum {
-	decimal := Decimal(int64(p.whole), 0).plus(Decimal(int64(p.decimals), MaxPlaces))
-	return decimal.plus(inFives(int64(p.high)).shiftedUp(partBits)).plus(inFives(int64(p.low)))
+	return sumOfParts(int64(p.whole), int64(p.decimals), int64(p.high), int64(p.low))
+}
+
+func sumOfParts(whole, decimals, high, low int64) Sum {
+	decimal := Decimal(whole, 0).plus(Decimal(decimals, MaxPlaces))
+	return decimal.plus(inFives(high).shiftedUp(partBits)).plus(inFives(low))
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"strconv"
 
@@ -68,7 +67,8 @@ func (sets labelSets) encode(w *bufio.Writer) {
 type series struct {
 	labels  labels.Labels
 	variant expr.Variant
-	points  []promql.FPoint
+	// points have the index of their step in place of a time, if the result has stamps.
+	points []promql.FPoint
 }
 
 func (s *series) reset(l labels.Labels, v expr.Variant) { *s = series{l, v, s.points[:0]} }
@@ -79,13 +79,28 @@ func (s *series) add(t int64, v float64) { s.points = append(s.points, promql.FP
 type result struct {
 	kind   parser.ValueType
 	pieces []iter.Seq[*series]
+	// stamps, unless it is nil, has the text before the value for each step.
+	stamps []stamp
+}
+
+// stamp is the text before the value of a point. Its last byte has its length.
+type stamp [32]byte
+
+func stampsOf(at expr.Instants) []stamp {
+	stamps := make([]stamp, at.Count)
+	var text []byte
+	for i := range stamps {
+		text = appendTime(text[:0], at.At(i))
+		stamps[i][len(stamp{})-1] = byte(copy(stamps[i][:], text))
+	}
+	return stamps
 }
 
 func (r *result) encode(w *bufio.Writer) {
 	_, _ = fmt.Fprintf(w, `{"resultType":"%s","result":`, r.kind)
 	if r.kind == parser.ValueTypeScalar {
 		for s := range r.pieces[0] {
-			_, _ = w.Write(appendPoint(nil, s.points[0].T, s.points[0].F))
+			_, _ = w.Write(r.appendPoints(nil, s.points[:1]))
 		}
 	} else {
 		encodeArray(w, r.pieces, r.appendSeries)
@@ -96,13 +111,36 @@ func (r *result) encode(w *bufio.Writer) {
 func (r *result) appendSeries(b []byte, s *series) []byte {
 	b = appendLabels(append(b, `{"metric":`...), s.labels, s.variant)
 	if r.kind == parser.ValueTypeVector {
-		return append(appendPoint(append(b, `,"value":`...), s.points[0].T, s.points[0].F), '}')
+		return append(r.appendPoints(append(b, `,"value":`...), s.points[:1]), '}')
 	}
-	b = append(b, `,"values":[`...)
-	for _, p := range s.points {
-		b = append(appendPoint(b, p.T, p.F), ',')
+	return append(r.appendPoints(append(b, `,"values":[`...), s.points), "]}"...)
+}
+
+// appendPoints writes [seconds,"value"] for each point as Prometheus does, with commas between them.
+func (r *result) appendPoints(b []byte, points []promql.FPoint) []byte {
+	const together = 256 // so that room for the longest text is needed only for a few
+	for some := range slices.Chunk(points, together) {
+		at := len(b)
+		b = digits.Reserve(b, len(some)*(len(stamp{})+digits.Room)+digits.Room)
+		for _, p := range some {
+			if r.stamps == nil {
+				at = len(appendTime(b[:at], p.T))
+			} else {
+				own := &r.stamps[p.T]
+				*(*stamp)(b[at:]) = *own
+				at += int(own[len(own)-1])
+			}
+			if p.F-p.F == 0 {
+				at = digits.PutFloat(b, at, p.F)
+			} else {
+				at = len(strconv.AppendFloat(b[:at], p.F, 'f', -1, 64))
+			}
+			*(*[4]byte)(b[at:]) = [4]byte{'"', ']', ','}
+			at += 3
+		}
+		b = b[:at]
 	}
-	return append(b[:len(b)-1], "]}"...)
+	return b[:len(b)-1]
 }
 
 func appendLabels(b []byte, set labels.Labels, p expr.Variant) []byte {
@@ -123,23 +161,15 @@ func appendLabels(b []byte, set labels.Labels, p expr.Variant) []byte {
 	return append(b, '}')
 }
 
-// appendPoint writes [seconds,"value"] as Prometheus does.
-func appendPoint(b []byte, ms int64, v float64) []byte {
+// appendTime writes a point up to its value.
+func appendTime(b []byte, ms int64) []byte {
 	b = append(b, '[')
 	if ms < 0 {
 		b, ms = append(b, '-'), -ms
 	}
-	at := len(b)
-	b = digits.Reserve(b, 2*digits.Room)
-	b = b[:digits.PutInt(b, at, ms/1000)]
+	b = digits.AppendInt(b, ms/1000)
 	if part := uint(ms % 1000); part != 0 {
 		b = append(b, '.', byte('0'+part/100), byte('0'+part/10%10), byte('0'+part%10))
 	}
-	b = append(b, `,"`...)
-	if math.IsInf(v, 0) || math.IsNaN(v) {
-		b = strconv.AppendFloat(b, v, 'f', -1, 64)
-	} else {
-		b = b[:digits.PutFloat(b[:cap(b)], len(b), v)]
-	}
-	return append(b, `"]`...)
+	return append(b, `,"`...)
 }

@@ -106,10 +106,10 @@ func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind p
 		len(value.Series) == 1 && value.Exact() && slices.Contains(variants, expr.Plain) {
 		kind, variants = parser.ValueTypeScalar, []expr.Variant{expr.Plain}
 	}
-	splitting := func(some []expr.Series) iter.Seq[*series] { return split(some, variants, value.At) }
+	splitting := func(some []expr.Series) iter.Seq[*series] { return split(some, variants) }
 	points := func(s expr.Series) int { return len(s.Points) + labelPoints(s.Labels) }
 	pieces := inPieces(truncate(value.Series, limit, &answer), points, splitting)
-	answer.data = &result{kind: kind, pieces: pieces}
+	answer.data = &result{kind: kind, pieces: pieces, stamps: stampsOf(value.At)}
 	return answer, nil
 }
 

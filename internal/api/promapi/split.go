@@ -14,7 +14,7 @@ import (
 // bounds at every step, and no plain series: a panel shows a series' last number however old it is,
 // and an alert restarts when its series has a break. A selector that allows only one of the two forms
 // gets that form for every series, the plain one with just its certain points.
-func split(all []expr.Series, variants []expr.Variant, at expr.Instants) iter.Seq[*series] {
+func split(all []expr.Series, variants []expr.Variant) iter.Seq[*series] {
 	either := slices.Contains(variants, expr.Plain) && slices.ContainsFunc(variants, expr.Variant.IsBound)
 	return func(yield func(*series) bool) {
 		var s series
@@ -25,7 +25,7 @@ func split(all []expr.Series, variants []expr.Variant, at expr.Instants) iter.Se
 					continue
 				}
 				s.reset(whole.Labels, variant)
-				s.addFigures(whole.Points, at)
+				s.addFigures(whole.Points)
 				if len(s.points) > 0 && !yield(&s) {
 					return
 				}
@@ -35,7 +35,7 @@ func split(all []expr.Series, variants []expr.Variant, at expr.Instants) iter.Se
 }
 
 // addFigures adds the series' variant of each point that has one.
-func (s *series) addFigures(points []bounds.Point, at expr.Instants) {
+func (s *series) addFigures(points []bounds.Point) {
 	isPlain, isBound := s.variant == expr.Plain, s.variant.IsBound()
 	s.points = slices.Grow(s.points, len(points))
 	for i := range points {
@@ -43,13 +43,13 @@ func (s *series) addFigures(points []bounds.Point, at expr.Instants) {
 		switch {
 		case p.Presence == bounds.Absent:
 		case isPlain && p.IsSure():
-			s.add(at.At(i), p.Upper)
+			s.add(int64(i), p.Upper)
 		case isBound && p.IsSure() && p.IsItsOwnBound():
-			s.add(at.At(i), p.Upper+0)
+			s.add(int64(i), p.Upper+0)
 		default:
 			v, has := figure(p, s.variant)
 			if has {
-				s.add(at.At(i), v)
+				s.add(int64(i), v)
 			}
 		}
 	}

@@ -83,6 +83,7 @@ func TestFloatsAreSpelledAsByStrconv(t *testing.T) {
 	for range *rounds {
 		checkFloat(t, math.Float64frombits(random.Uint64()))
 		checkFloat(t, math.Ldexp(1+random.Float64(), random.IntN(60)-4))
+		checkFloat(t, math.Ldexp(1+random.Float64(), -random.IntN(22)))
 		// Short decimals, averages of counts, and short binary fractions, which can lie halfway between decimals.
 		around(float64(random.Int64N(1<<random.IntN(54)+1)) / math.Pow10(random.IntN(17)))
 		checkFloat(t, float64(random.IntN(1<<24))/float64(1+random.IntN(3000)))

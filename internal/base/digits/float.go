@@ -37,7 +37,11 @@ var grids = func() (table [maxPoint + 1]decimalGrid) {
 // The decimals that do so lie within reach of the fraction. That span is under ten units long, so it holds at most
 // one multiple of ten, and any shorter text would be that one. Or else the closest unit wins, or the even of two.
 func (g *decimalGrid) nearest(fraction uint64) uint64 {
-	whole, part := bits.Mul64(fraction, g.units)
+	return g.nearestTo(bits.Mul64(fraction, g.units))
+}
+
+// nearestTo is nearest for so many units: the whole part, then 64 bits after the point.
+func (g *decimalGrid) nearestTo(whole, part uint64) uint64 {
 	_, carry := bits.Add64(part, g.reach[1], 0)
 	_, borrow := bits.Sub64(part, g.reach[1], 0)
 	below, top := whole-g.reach[0]-borrow, whole+g.reach[0]+carry // neither end of the span is a whole unit
@@ -98,8 +102,50 @@ func putUnusual(b []byte, at int, f float64) int {
 		return putOctet(b, at, 0)
 	case f < 1e-6 || f >= 1e21:
 		format = 'e'
+	case f < 1 && math.Float64bits(f)<<12 != 0: // below a power of two the floats lie closer
+		return putSmall(b, at, math.Float64bits(f))
 	}
 	return len(strconv.AppendFloat(b[:at], f, format, -1, 64))
+}
+
+// fineGrid is a [decimalGrid] for floats from 1e-6 to 0.5. Its units in 1 are too many for a word, so it has only their fives.
+type fineGrid struct {
+	decimalGrid
+	places int
+}
+
+// fineGrids go by the bits after the point, beyond maxPoint.
+var fineGrids = func() (table [20]fineGrid) {
+	for i := range table {
+		g, point := fineGrid{decimalGrid{units: 1}, 0}, maxPoint+i
+		for math.Pow10(g.places) < math.Ldexp(1, point) {
+			g.units, g.places = g.units*5, g.places+1
+		}
+		g.reach[0], g.reach[1] = bits.Mul64(g.units, 1<<(63-point+g.places))
+		table[i] = g
+	}
+	return table
+}()
+
+// putSmall writes such a float, given its bits. It has 17 digits at most after its zeros.
+func putSmall(b []byte, at int, raw uint64) int {
+	const bias, implicit = 1075, 1 << 52
+	point := int(bias - raw>>52)
+	grid := &fineGrids[point-maxPoint]
+	high, low := bits.Mul64(raw%implicit+implicit, grid.units)
+	shift := uint(point-grid.places) & 63
+	places := grid.nearestTo(high<<(64-shift)|low>>shift, low<<(64-shift))
+	binary.LittleEndian.PutUint64(b[at:], ascii-('0'-'.')<<8)
+	at += 2 + grid.places - 17
+	text := (*[17]byte)(b[at:])
+	first, second := octet(uint32(places/tenTo8%tenTo8)), octet(uint32(places%tenTo8))
+	text[0] = '0' + byte(places/(tenTo8*tenTo8))
+	binary.LittleEndian.PutUint64(text[1:], first|ascii)
+	binary.LittleEndian.PutUint64(text[9:], second|ascii)
+	if second == 0 {
+		return at + 9 - bits.LeadingZeros64(first)/8
+	}
+	return at + 17 - bits.LeadingZeros64(second)/8
 }
 
 // AppendFigures is [AppendInts] for [PutFloat].

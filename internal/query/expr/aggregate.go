@@ -29,7 +29,7 @@ func (c *compiler) aggregation(e *parser.AggregateExpr, s scope) node {
 	}
 	c.prune(e.Expr, by)
 	firstHalf := c.firstHalf(e.Expr, how, by, s.reduced())
-	parameter := c.node(cmp.Or[parser.Expr](e.Param, &parser.NumberLiteral{}), s.reduced())
+	parameter := c.columns(cmp.Or[parser.Expr](e.Param, &parser.NumberLiteral{}), s.reduced())
 	return func(at Instants) (vector, error) {
 		parameters, err := parameter(at)
 		if err != nil {
@@ -40,7 +40,7 @@ func (c *compiler) aggregation(e *parser.AggregateExpr, s scope) node {
 			return nil, err
 		}
 		defer g.release()
-		return g.heads, c.finish(g, how, parameters[0].Points)
+		return g.heads, c.finish(g, how, &parameters[0])
 	}
 }
 
@@ -51,7 +51,7 @@ type halved struct {
 	// points is about how many each group has at a step.
 	points []int
 	// addTo adds what a group has, from some step on, to the halves of those steps.
-	addTo   func(halves []bounds.Half, group, first int) error
+	addTo   func(halves *bounds.Halves, group, first int) error
 	release func()
 }
 
@@ -61,7 +61,7 @@ func (c *compiler) firstHalf(operand parser.Expr, how bounds.Aggregator, by grou
 	if remote != nil {
 		return func(at Instants) (halved, error) { return c.halvesOfPart(remote, at) }
 	}
-	n := c.node(operand, s)
+	n := c.columns(operand, s)
 	return func(at Instants) (g halved, _ error) {
 		v, err := n(at)
 		if err != nil {
@@ -73,9 +73,9 @@ func (c *compiler) firstHalf(operand parser.Expr, how bounds.Aggregator, by grou
 			head := by.head(groups[i])
 			g.heads[i].Labels, g.heads[i].unseen, g.points = head.Labels, head.unseen, append(g.points, len(groups[i]))
 		}
-		g.release, g.addTo = func() {}, func(halves []bounds.Half, group, first int) error {
+		g.release, g.addTo = func() {}, func(halves *bounds.Halves, group, first int) error {
 			for i := range groups[group] {
-				groups[group][i].addTo(how, halves, first)
+				groups[group][i].addTo(halves, first)
 			}
 			return nil
 		}
@@ -84,22 +84,25 @@ func (c *compiler) firstHalf(operand parser.Expr, how bounds.Aggregator, by grou
 }
 
 // addTo adds the points of a series, from some step on, to the halves of those steps.
-func (s *Series) addTo(how bounds.Aggregator, halves []bounds.Half, first int) {
-	if s.isUnseen() {
-		how.AddCrowds(halves, s.Points[first:first+len(halves)], s.unseen.most[first:])
-	} else {
-		how.Add(halves, s.Points[first:first+len(halves)])
+func (s *Series) addTo(halves *bounds.Halves, first int) {
+	switch {
+	case s.isUnseen():
+		halves.AddCrowds(s.Points[first:], s.unseen.most[first:])
+	case s.column != nil:
+		halves.Add(s.column, first)
+	default:
+		halves.AddPoints(s.Points[first:])
 	}
 }
 
-// stepsAtOnce is the most steps of a group that are aggregated together. Their halves fit the nearest cache.
-const stepsAtOnce = 128
+// stepsInLine is how many values fill a line of the processor's cache.
+const stepsInLine = 8
 
 // finish gives the groups their points. A group has one only where it has a series of its own, and then the unseen series
 // of other groups count too, if they may belong to it.
-func (e *evaluation) finish(g halved, how bounds.Aggregator, parameter []bounds.Point) error {
+func (e *evaluation) finish(g halved, how bounds.Aggregator, parameter *Series) error {
 	guests, err := e.guests(g.heads)
-	steps, own, visiting := len(parameter), 0, 0
+	steps, own, visiting := parameter.steps(), 0, 0
 	for i := range guests {
 		own += g.points[i]
 		for _, j := range guests[i] {
@@ -110,34 +113,36 @@ func (e *evaluation) finish(g halved, how bounds.Aggregator, parameter []bounds.
 	if err != nil || len(g.heads) == 0 {
 		return err
 	}
-	each := (own+visiting)/len(g.heads) + tallyPoints
-	length := min(steps, stepsAtOnce, max(pointsInTask/each, columnsAtOnce))
+	each, length := (own+visiting)/len(g.heads)/4+1, steps
+	if how.Spells() {
+		each += spelledPoints
+		length = min(steps, max(pointsInTask/each, stepsInLine))
+	}
 	blocks := (steps + length - 1) / length
 	return e.inRuns(len(g.heads)*blocks, length*each, func(from, to int) (err error) {
-		room := halfRooms.Get().(*[stepsAtOnce]bounds.Half)
-		if !how.Spells() || each < stepsAtOnce {
-			defer halfRooms.Put(room)
-		}
+		halves, hasOwn := takeHalves(), make([]bool, length)
+		defer releaseHalves(halves)
 		for task := from; task < to && err == nil; task++ {
 			group, first := task/blocks, task%blocks*length
-			head, halves := &g.heads[group], room[:min(length, steps-first)]
-			for i := range halves {
-				halves[i].Reset()
-			}
+			head := &g.heads[group]
+			halves.Reset(how, min(length, steps-first))
 			err = g.addTo(halves, group, first)
-			var hasOwn [stepsAtOnce]bool
-			for i := range halves {
-				hasOwn[i] = !halves[i].IsEmpty()
+			for i := range halves.Steps() {
+				hasOwn[i] = !halves.IsEmpty(i)
 				if head.isUnseen() {
-					head.unseen.most[first+i] = halves[i].Most()
+					head.unseen.most[first+i] = halves.Most(i)
 				}
 			}
 			for _, guest := range guests[group] {
 				err = cmp.Or(err, g.addTo(halves, guest, first))
 			}
-			for i := range halves {
-				if hasOwn[i] && err == nil {
-					head.Points[first+i] = how.Finish(&halves[i], parameter[first+i])
+			var share bounds.Point
+			for i := 0; i < halves.Steps() && err == nil; i++ {
+				if how == "quantile" {
+					parameter.get(first+i, &share)
+				}
+				if hasOwn[i] {
+					halves.Finish(&head.Points[first+i], i, &share)
 				}
 			}
 		}
@@ -145,7 +150,17 @@ func (e *evaluation) finish(g halved, how bounds.Aggregator, parameter []bounds.
 	})
 }
 
-var halfRooms = sync.Pool{New: func() any { return new([stepsAtOnce]bounds.Half) }}
+// spelledPoints is how many points take an operator as long as a step of an aggregation that spells does, beside its points.
+const spelledPoints = 100
+
+var spareHalves = sync.Pool{New: func() any { return new(bounds.Halves) }}
+
+func takeHalves() *bounds.Halves { return spareHalves.Get().(*bounds.Halves) }
+
+func releaseHalves(h *bounds.Halves) {
+	h.Reset("", 0)
+	spareHalves.Put(h)
+}
 
 // top is topk or bottomk. Equal values rank by their labels, so that no answer depends on the order of a scan.
 func (c *compiler) top(e *parser.AggregateExpr, by grouping, s scope) node {
@@ -156,7 +171,7 @@ func (c *compiler) top(e *parser.AggregateExpr, by grouping, s scope) node {
 	if isNumber && k.Val >= 1 && k.Val <= mostSifted && !c.isJudged(e.Expr) {
 		end = ending{Top: int(k.Val), Least: !descending, By: by.set()}
 	}
-	return both(c.nodeEnding(e.Expr, s, end), c.node(e.Param, s.reduced()), func(v, k vector, steps int) (vector, error) {
+	return both(c.columnsEnding(e.Expr, s, end).then(c.spreadAll), c.node(e.Param, s.reduced()), func(v, k vector, steps int) (vector, error) {
 		if slices.ContainsFunc(k[0].Points, func(p bounds.Point) bool { return math.IsNaN(p.Lower) }) {
 			return nil, unanswerable("the k of %s is NaN: give a whole number", e.Op)
 		}

@@ -20,25 +20,25 @@ func atAnyStep(op bounds.Operator) stepOperator {
 	return func(a, b bounds.Point, _ int) bounds.Point { return op(a, b) }
 }
 
-// operation is an operator, with its shortcut. That may be nil.
+// operation is an operator, with its way for columns. That may be nil.
 type operation struct {
-	op       stepOperator
-	shortcut bounds.Shortcut
+	op         stepOperator
+	columnwise bounds.Columnwise
 }
 
-// set sets a point to the result of two that are not absent.
-func (o *operation) set(result, a, b *bounds.Point, step int) {
-	if o.shortcut == nil || !o.shortcut(result, a, b) {
-		*result = o.op(*a, *b, step)
+// apply replaces the points of a series by what the operator makes of them and of another's, where both are there.
+func (e *evaluation) apply(o *operation, s *Series, other *bounds.Column) {
+	e.pack(s)
+	if s.column != nil {
+		s.column.Combine(other, o.columnwise, o.op)
 	}
-}
-
-// setAll does that for each step at which both series have a point. The result may be the first.
-func (o *operation) setAll(result, a, b []bounds.Point) {
-	result, b = result[:len(a)], b[:len(a)]
-	for step := range a {
-		if a[step].Presence != bounds.Absent && b[step].Presence != bounds.Absent {
-			o.set(&result[step], &a[step], &b[step], step)
+	for step := range s.Points {
+		switch p := &s.Points[step]; {
+		case p.Presence == bounds.Absent:
+		case other.IsAbsent(step):
+			*p = bounds.Point{}
+		default:
+			*p = o.op(*p, other.At(step), step)
 		}
 	}
 }
@@ -50,22 +50,22 @@ func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 	series, other, flipped := sides(e)
 	comparison, compares := comparisonOf(e)
 	arithmetic, known := bounds.Operators[e.Op.String()]
-	op, shortcut := atAnyStep(arithmetic), bounds.Shortcuts[e.Op.String()]
+	op, columnwise := atAnyStep(arithmetic), bounds.Arithmetic[e.Op.String()]
 	switch rest := c.restOfShare(e); {
 	case compares && e.ReturnBool:
-		op, shortcut = atAnyStep(comparison.Bool), comparison.BoolShortcut
+		op, columnwise = atAnyStep(comparison.Bool), comparison.OnColumns(true)
 	case compares:
 		f := filter{comparison, c.judgeOf(series, s, true), c.judgeOf(other, s, false)}
 		op = c.filterOperator(f)
 		if !f.judged() {
-			shortcut = comparison.FilterShortcut
+			columnwise = comparison.OnColumns(false)
 		}
 	case !known:
 		return c.fail(unsupported("the operator "+e.Op.String(), "it is for histograms, which are not stored"))
 	case flipped:
-		op, shortcut = func(a, b bounds.Point, _ int) bounds.Point { return arithmetic(b, a) }, shortcut.Flipped()
+		op, columnwise = func(a, b bounds.Point, _ int) bounds.Point { return arithmetic(b, a) }, columnwise.Flipped()
 	case rest != nil:
-		op, shortcut, other = atAnyStep(bounds.Share), nil, rest
+		op, columnwise, other = atAnyStep(bounds.Share), nil, rest
 	}
 	if compares && c.holes == ignoreHoles {
 		op = byShownValues(op, e.ReturnBool)
@@ -76,12 +76,13 @@ func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 	keepsName := compares && !e.ReturnBool
 	if !isScalar(other) {
 		hasSeries := func(matchers []*labels.Matcher) bool { return c.selector(matchers).hasSeries() }
-		m := matching{c.evaluation, e.VectorMatching, operation{op, shortcut}, keepsName, slices.ContainsFunc(parser.ExtractSelectors(e), hasSeries)}
-		return both(c.node(series, s), c.node(other, s), m.combine)
+		m := matching{c.evaluation, e.VectorMatching, operation{op, columnwise}, keepsName, slices.ContainsFunc(parser.ExtractSelectors(e), hasSeries)}
+		return both(c.columns(series, s), c.columns(other, s), m.combine)
 	}
-	operand, how := c.node(series, s), operation{op, shortcut}
-	n := both(operand, c.node(other, s.reduced()), func(v, scalar vector, steps int) (vector, error) {
-		return v, c.each(len(v), steps, func(i int) { how.setAll(v[i].Points, v[i].Points, scalar[0].Points) })
+	operand, how := c.columns(series, s), operation{op, columnwise}
+	n := both(operand, c.columns(other, s.reduced()), func(v, scalar vector, steps int) (vector, error) {
+		numbers := c.columnOf(&scalar[0])
+		return v, c.each(len(v), steps, func(i int) { c.apply(&how, &v[i], numbers) })
 	})
 	if keepsName {
 		return n
@@ -158,9 +159,10 @@ type matching struct {
 func (m matching) combine(many, one vector, steps int) (vector, error) {
 	if op := m.op; m.Card == parser.CardOneToMany {
 		many, one, m.op = one, many, func(a, b bounds.Point, step int) bounds.Point { return op(b, a, step) }
-		m.shortcut = m.shortcut.Flipped()
+		m.columnwise = m.columnwise.Flipped()
 	}
-	if err := m.checkManySide(many, one, steps); err != nil {
+	err := cmp.Or(m.checkManySide(many, one, steps), m.each(len(one), steps/4+1, func(i int) { m.pack(&one[i]) }))
+	if err != nil {
 		return nil, err
 	}
 	if m.hasSeries {
@@ -186,17 +188,22 @@ func (m matching) joinListed(many, one vector, steps int) (vector, error) {
 		}
 		starts[i+1] = starts[i] + len(partners[i])
 	}
-	v, err := m.newVector(starts[len(many)], steps)
+	err := m.reserve(0, starts[len(many)], steps)
 	if err != nil {
 		return nil, err
 	}
+	v := make(vector, starts[len(many)])
 	err = m.inRuns(len(many), steps*max(1, len(v)/max(1, len(many))), func(from, to int) error {
 		builder := labels.NewBuilder(labels.EmptyLabels())
 		for i := from; i < to; i++ {
 			for j, partner := range partners[i] {
 				s := &v[starts[i]+j]
+				s.Points, s.column = many[i].Points, many[i].column
+				if j+1 < len(partners[i]) {
+					*s = m.copied(*s)
+				}
 				s.Labels = m.labels(builder, many[i].Labels, partner.Labels)
-				m.setAll(s.Points, many[i].Points, partner.Points)
+				m.apply(&m.operation, s, partner.column)
 			}
 		}
 		return nil
@@ -282,8 +289,11 @@ func (m matching) labels(b *labels.Builder, many, one labels.Labels) labels.Labe
 
 // setOperator is "and", "unless" or "or", which is the left side and the right unless the left.
 func (c *compiler) setOperator(e *parser.BinaryExpr, s scope) node {
-	by := joiningBy(e.VectorMatching)
-	return both(c.node(e.LHS, s), c.node(e.RHS, s), func(left, right vector, steps int) (vector, error) {
+	by, compile := joiningBy(e.VectorMatching), c.columns
+	if e.Op == parser.LOR {
+		compile = c.node
+	}
+	return both(compile(e.LHS, s), compile(e.RHS, s), func(left, right vector, steps int) (vector, error) {
 		switch e.Op {
 		case parser.LAND:
 			return left, c.depend(left, right, by, steps, bounds.Point.Needing)
@@ -318,8 +328,8 @@ func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Oper
 	return e.each(len(v), each, func(i int) {
 		own, found := index[string(by.keyOf(nil, v[i]))]
 		found = found && (!v[i].isUnseen() || v[i].open().And(by.set()).IsEmpty())
-		for step, p := range v[i].Points {
-			if p.Presence == bounds.Absent {
+		for step := range steps {
+			if v[i].presence(step) == bounds.Absent {
 				continue
 			}
 			var match bounds.Point
@@ -331,7 +341,7 @@ func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Oper
 					match.Presence, match.Missing = max(match.Presence, bounds.Possible), match.Missing+q.Missing
 				}
 			}
-			v[i].Points[step] = op(p, match)
+			v[i].put(step, op(v[i].at(step), match))
 		}
 	})
 }

@@ -40,7 +40,7 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 	if f, ok := bounds.Functions[name]; ok {
 		operand := clock // of the calendar's functions, if they have no other
 		if len(e.Args) > 0 {
-			operand = c.node(e.Args[0], s)
+			operand = c.columns(e.Args[0], s)
 		}
 		if c.Ties && (name == "floor" || name == "ceil" || name == "sgn") {
 			operand = c.filtering(operand, nil, wholeIfTied)
@@ -51,7 +51,7 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 		return c.pointwise(operand, nil, withUpToTwo(name, func(p, _, _ bounds.Point) bounds.Point { return f(p) }))
 	}
 	if f, ok := withScalars[name]; ok {
-		return c.pointwise(c.node(e.Args[0], s), c.scalars(e.Args[1:], s), withUpToTwo(name, f))
+		return c.pointwise(c.columns(e.Args[0], s), c.scalars(e.Args[1:], s), withUpToTwo(name, f))
 	}
 	if _, ok := bounds.WindowFunctionNamed(name); ok {
 		return c.windowed(name, e.Args, s, nil)

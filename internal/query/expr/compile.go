@@ -184,11 +184,14 @@ func Unwrap(e parser.Expr) parser.Expr {
 	}
 }
 
-// node compiles a part. Once that has run, only its result stays on the account of memory.
-func (c *compiler) node(e parser.Expr, s scope) node { return c.nodeEnding(e, s, ending{}) }
+// node compiles a part, whose series have their points spread out.
+func (c *compiler) node(e parser.Expr, s scope) node { return c.columns(e, s).then(c.spreadAll) }
 
-// nodeEnding is node for a part that the replicas may end in some way, if they evaluate it.
-func (c *compiler) nodeEnding(e parser.Expr, s scope, end ending) node {
+// columns compiles a part whose series may have their points in columns. Once that has run, only its result stays on the account of memory.
+func (c *compiler) columns(e parser.Expr, s scope) node { return c.columnsEnding(e, s, ending{}) }
+
+// columnsEnding is columns for a part that the replicas may end in some way, if they evaluate it.
+func (c *compiler) columnsEnding(e parser.Expr, s scope, end ending) node {
 	var run node
 	remote := c.partOf(e, s, end)
 	if remote != nil {
@@ -198,7 +201,7 @@ func (c *compiler) nodeEnding(e parser.Expr, s scope, end ending) node {
 	}
 	dropsLosses := c.holes == ignoreHoles && !s.tied && remote == nil
 	if c.counted[e] && c.err == nil {
-		run = c.recounted(e, run)
+		run = c.recounted(e, run.then(c.spreadAll))
 	}
 	return func(at Instants) (vector, error) {
 		before := c.held - c.sharedBytes()
@@ -245,15 +248,15 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 		return c.scalar(func(int64) float64 { return e.Val })
 	case *parser.UnaryExpr:
 		if e.Op != parser.SUB {
-			return c.node(e.Expr, s)
+			return c.columns(e.Expr, s)
 		}
-		return c.pointwise(c.node(e.Expr, s), nil, func(p bounds.Point, _ []bounds.Point) bounds.Point {
+		return c.pointwise(c.columns(e.Expr, s), nil, func(p bounds.Point, _ []bounds.Point) bounds.Point {
 			return bounds.Neg(p)
 		})
 	case *parser.BinaryExpr:
 		return c.binary(e, s)
 	case *parser.AggregateExpr:
-		if len(seams) > 0 && p.hasSeries() && bounds.Tallies(p.across) {
+		if len(seams) > 0 && p.hasSeries() && bounds.IsTallied(p.across) {
 			seams = nil // a tally tells series apart, and a hole could hide any number of groups by a further label
 		}
 		return c.aggregation(keepingApart(e, seams), s)
@@ -271,18 +274,22 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 // scalar is the node of a number that depends on the instant alone.
 func (c *compiler) scalar(value func(t int64) float64) node {
 	return func(at Instants) (vector, error) {
-		v, err := c.newVector(1, at.Count)
-		for i := 0; err == nil && i < at.Count; i++ {
-			v[0].Points[i].SetExactly(value(at.At(i)))
+		err := c.reserve(0, 1, at.Count)
+		if err != nil {
+			return nil, err
 		}
-		return v, err
+		column := c.newColumn(at.Count)
+		for i := range at.Count {
+			column.PutExactly(i, value(at.At(i)))
+		}
+		return vector{{column: column}}, nil
 	}
 }
 
 // scalars compiles the parameters of an operator.
 func (c *compiler) scalars(parameters []parser.Expr, s scope) (nodes []node) {
 	for _, e := range parameters {
-		nodes = append(nodes, c.node(e, s.reduced()))
+		nodes = append(nodes, c.columns(e, s.reduced()))
 	}
 	return nodes
 }
@@ -296,8 +303,8 @@ func evaluateScalars(scalars []node, at Instants) (func(step int) []bounds.Point
 		if err != nil {
 			return nil, err
 		}
-		for step, p := range v[0].Points {
-			points[step*n+i] = p
+		for step := range at.Count {
+			v[0].get(step, &points[step*n+i])
 		}
 	}
 	return func(step int) []bounds.Point { return points[step*n : (step+1)*n] }, nil

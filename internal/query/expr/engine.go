@@ -123,6 +123,8 @@ type Request struct {
 type Series struct {
 	Labels labels.Labels
 	Points []bounds.Point
+	// column, unless it is nil, has the points in place of Points. In a result it is nil.
+	column *bounds.Column
 	// unseen is nil for a listed series. In a result, a label takes its place.
 	unseen *unseen
 	// passing is the bound that a certain or a possible line shows; see [evaluation.markPassing].
@@ -224,8 +226,9 @@ type onReplica struct {
 	// plans has the plan of each question of the team, and batch answers the questions for the machines in hand.
 	plans []*plan
 	batch points.Asker
-	// arena is room for points, until the batch ends.
-	arena []bounds.Point
+	// points and floats are room for series, until the batch ends.
+	points []bounds.Point
+	floats []float64
 	// paid is the most that it has held, which stays on the team's account.
 	paid    int64
 	builder labels.ScratchBuilder

@@ -15,7 +15,7 @@ import (
 // histogramQuantile is for classic histograms, whose buckets are series.
 func (c *compiler) histogramQuantile(e *parser.Call, s scope) node {
 	by := grouping{names: []string{labels.BucketLabel}, without: true}
-	return both(c.node(e.Args[0], s.reduced()), c.node(e.Args[1], s.reduced()), func(share, v vector, steps int) (vector, error) {
+	return both(c.node(e.Args[0], s.reduced()), c.columns(e.Args[1], s.reduced()), func(share, v vector, steps int) (vector, error) {
 		all := len(v)
 		v = slices.DeleteFunc(v, func(s Series) bool { return math.IsNaN(edgeOf(s)) && !s.open().Has(labels.BucketLabel) })
 		if len(v) < all {

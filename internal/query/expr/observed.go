@@ -63,7 +63,12 @@ func seesTies(e parser.Expr, above bool) bool {
 
 // dropLosses lets the operators above go by the values that are shown.
 func (e *evaluation) dropLosses(v vector, steps int) error {
-	return e.each(len(v), steps/8+1, func(i int) { bounds.DropLosses(v[i].Points) })
+	return e.each(len(v), steps/8+1, func(i int) {
+		if v[i].column != nil {
+			v[i].column.DropLosses()
+		}
+		bounds.DropLosses(v[i].Points)
+	})
 }
 
 // byShownValues returns a comparison that allows for no rounding. A filter's result keeps its losses, for a comparison above.

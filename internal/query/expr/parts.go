@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
@@ -326,7 +325,7 @@ func (e *evaluation) halvesOfPart(p *part, at Instants) (g halved, _ error) {
 		release()
 		return g, err
 	}
-	const pointBytes = 10
+	const pointBytes = 8
 	for _, row := range rows {
 		bytes := 0
 		for _, data := range row.Data() {
@@ -334,17 +333,9 @@ func (e *evaluation) halvesOfPart(p *part, at Instants) (g halved, _ error) {
 		}
 		g.points = append(g.points, bytes/pointBytes/at.Count)
 	}
-	g.release, g.addTo = release, func(halves []bounds.Half, group, first int) (err error) {
+	g.release, g.addTo = release, func(halves *bounds.Halves, group, first int) (err error) {
 		for _, data := range rows[group].Data() {
-			in := codec.Reader{B: data}
-			for range first {
-				in.Sized()
-			}
-			for i := range halves {
-				half := codec.Reader{B: in.Sized()}
-				p.order.Ending.Aggregator.Receive(&halves[i], &half)
-				err = cmp.Or(err, half.Err())
-			}
+			err = cmp.Or(err, halves.Receive(data, first))
 		}
 		return err
 	}

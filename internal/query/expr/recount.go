@@ -201,13 +201,11 @@ func (e *evaluation) addAbsences(counts, v vector, a absences, only points.Part,
 // readAbsences gives each group the counts of its own row, without those of the unseen series that may belong to it.
 func (e *evaluation) readAbsences(groups vector, rows []points.Row, steps int) error {
 	return e.inRuns(len(groups), steps*tallyPoints, func(from, to int) (err error) {
-		tallies := make([]bounds.Tally, steps)
 		for i := from; i < to && err == nil; i++ {
-			clear(tallies)
+			tallies := bounds.NewTallies(steps)
 			err = rows[i].AddTo(tallies)
-			for step := range tallies {
-				groups[i].Points[step] = tallies[step].Finish("count")
-			}
+			groups[i].finishTallies(tallies, "count", steps, func() {})
+			tallies.Release()
 		}
 		return err
 	})

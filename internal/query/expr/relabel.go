@@ -43,7 +43,7 @@ func (c *compiler) relabel(e *parser.Call, s scope) node {
 		value, cost = replacing(target, texts[1], texts[2], pattern), len(texts[3])
 		sources, keeps = texts[2:3], func(set labels.Labels) bool { return !pattern.MatchString(set.Get(texts[2])) }
 	}
-	return c.node(e.Args[0], s).then(func(v vector) (vector, error) {
+	return c.columns(e.Args[0], s).then(func(v vector) (vector, error) {
 		if err := c.hold(c.held + int64(len(v))*2*maxLabelBytes); err != nil {
 			return nil, err
 		}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -59,7 +58,7 @@ type runner struct {
 	*compiler
 	root node
 	// groups has the halves so far, by their rows' keys, and spelled counts the points that those keep.
-	groups  map[string][]bounds.Half
+	groups  map[string]*bounds.Halves
 	spelled int
 	sieve   *sieve
 	// paidHalves is the memory that is on the account for the groups.
@@ -85,7 +84,7 @@ func (r *remote) newRunner() (*runner, error) {
 	c.pruneTo(r.parsed, pruning{r.Pruned, r.Needed, r.Repeats})
 	whole := wholeScope
 	whole.tied = r.Tied
-	root := c.node(r.parsed, whole)
+	root := c.columns(r.parsed, whole)
 	for _, l := range c.leaves {
 		if l.plan != nil {
 			e.plans = append(e.plans, l.plan)
@@ -94,7 +93,7 @@ func (r *remote) newRunner() (*runner, error) {
 	if c.err == nil && len(e.plans) != len(r.team.Questions) {
 		return nil, query.NotInParts("a node finds other selectors in it")
 	}
-	return &runner{remote: r, compiler: c, root: root, groups: map[string][]bounds.Half{}, sieve: newSieve(r.Ending, r.At.Count)}, c.err
+	return &runner{remote: r, compiler: c, root: root, groups: map[string]*bounds.Halves{}, sieve: newSieve(r.Ending, r.At.Count)}, c.err
 }
 
 func (r *remote) takeRunner() (*runner, error) {
@@ -110,10 +109,13 @@ func (r *remote) takeRunner() (*runner, error) {
 	return own, nil
 }
 
-// arenaPoints is how many points a batch has room for without the garbage collector.
-const arenaPoints = 1 << 17
+// arena is the room that a batch has for series without the garbage collector.
+type arena struct {
+	points [1 << 16]bounds.Point
+	floats [3 << 18]float64
+}
 
-var arenas = sync.Pool{New: func() any { return new([arenaPoints]bounds.Point) }}
+var arenas = sync.Pool{New: func() any { return new(arena) }}
 
 // Run implements [points.Program].
 func (r *remote) Run(ctx context.Context, out []byte, ask points.Asker) ([]byte, error) {
@@ -121,9 +123,9 @@ func (r *remote) Run(ctx context.Context, out []byte, ask points.Asker) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	arena := arenas.Get().(*[arenaPoints]bounds.Point)
-	defer arenas.Put(arena)
-	own.ctx, own.batch, own.arena, own.held = ctx, ask, arena[:], 0
+	room := arenas.Get().(*arena)
+	defer arenas.Put(room)
+	own.ctx, own.batch, own.points, own.floats, own.held = ctx, ask, room.points[:], room.floats[:], 0
 	v, err := own.root(r.At)
 	clear(own.shared)
 	switch {
@@ -159,8 +161,8 @@ func (r *runner) appendSeries(out []byte, v vector) ([]byte, error) {
 // A runner sends its groups once they have so many halves, or keep so many points.
 const mostHalves, mostSpelled = 1 << 16, 1 << 19
 
-// halfBytes is for a half whose tally is uncertain, and spelledBytes for a point in a list that may have doubled.
-const halfBytes, spelledBytes = int64(unsafe.Sizeof(bounds.Half{})) + 448, 24
+// halfBytes is for a step of some halves that is uncertain, and spelledBytes for a point in a list that may have doubled.
+const halfBytes, spelledBytes = 700, 24
 
 func (r *runner) addHalves(out []byte, v vector) ([]byte, error) {
 	how, by, steps := r.Ending.Aggregator, grouping{r.Ending.By.Listed, r.Ending.By.AllBut}, r.At.Count
@@ -180,11 +182,12 @@ func (r *runner) addHalves(out []byte, v vector) ([]byte, error) {
 			return nil, err
 		}
 		if halves == nil {
-			halves = make([]bounds.Half, steps)
+			halves = takeHalves()
+			halves.Reset(how, steps)
 			r.groups[string(r.key)] = halves
 		}
 		for i := range group {
-			group[i].addTo(how, halves, 0)
+			group[i].addTo(halves, 0)
 		}
 	}
 	return out, nil
@@ -201,13 +204,9 @@ func (r *runner) pay(bytes int64) error {
 
 // appendHalves appends a row for each group, and forgets them.
 func (r *runner) appendHalves(out []byte) []byte {
-	var half []byte
 	for key, halves := range r.groups {
-		r.data = r.data[:0]
-		for i := range halves {
-			half = halves[i].Append(half[:0])
-			r.data = codec.AppendSized(r.data, half)
-		}
+		r.data = halves.Append(r.data[:0])
+		releaseHalves(halves)
 		out = points.AppendRow(out, []byte(key), r.data)
 	}
 	clear(r.groups)
@@ -243,9 +242,9 @@ func (r *runner) join(other *runner) {
 		own := r.groups[key]
 		if own == nil {
 			r.groups[key] = halves
-		}
-		for i := range own {
-			r.Ending.Aggregator.Join(&own[i], &halves[i])
+		} else {
+			own.Join(halves)
+			releaseHalves(halves)
 		}
 	}
 	for _, warning := range other.Warnings {
@@ -257,7 +256,11 @@ func (r *runner) join(other *runner) {
 
 // append appends all of a series but its labels.
 func (s *Series) append(b []byte) []byte {
-	b = bounds.AppendPoints(codec.AppendSized(b, []byte(s.passing)), s.Points)
+	b = codec.AppendSized(b, []byte(s.passing))
+	if s.column != nil {
+		return s.column.Append(b)
+	}
+	b = bounds.AppendPoints(b, s.Points)
 	if !s.isUnseen() {
 		return b
 	}
@@ -315,25 +318,69 @@ func readRuns(in *codec.Reader, length int) []bool {
 	return flags
 }
 
-// taking returns the [points.Question.Take] that adds a leaf's series to a vector.
-func (e *evaluation) taking(v *vector, steps int) func(points.Row, []bounds.Point, func(int) float64) error {
-	return func(row points.Row, given []bounds.Point, most func(int) float64) error {
-		err := cmp.Or(e.reserve(len(*v), 1, steps), e.holdMore(row.KeyBytes()))
-		if err != nil {
-			return err
+// taker gathers the rows of a leaf on a replica.
+type taker struct {
+	*evaluation
+	steps int
+	taken vector
+	// tallies has those of each series that is a group, and places the index of each such by its row's key.
+	tallies []*bounds.Tallies
+	places  map[string]int
+}
+
+// add adds a series without points.
+func (t *taker) add(row points.Row) (*Series, error) {
+	err := cmp.Or(t.reserve(len(t.taken), 1, t.steps), t.holdMore(row.KeyBytes()))
+	if err != nil {
+		return nil, err
+	}
+	set, open := row.Labels(&t.builder)
+	t.taken = append(t.taken, Series{Labels: set})
+	s := &t.taken[len(t.taken)-1]
+	if !open.IsEmpty() {
+		s.unseen = opening(open, make([]float64, t.steps))
+	}
+	return s, nil
+}
+
+// TakeListed implements [points.Taker].
+func (t *taker) TakeListed(row points.Row, given *bounds.Column) error {
+	s, err := t.add(row)
+	if err == nil {
+		s.column = t.newColumn(t.steps)
+		s.column.Copy(given)
+	}
+	return err
+}
+
+// TakeUnseen implements [points.Taker].
+func (t *taker) TakeUnseen(row points.Row, given []bounds.Point, most func(int) float64) error {
+	s, err := t.add(row)
+	if err != nil {
+		return err
+	}
+	s.Points = t.roomFor(t.steps)
+	clear(s.Points[copy(s.Points, given):])
+	for step := 0; s.isUnseen() && step < len(given); step++ {
+		if given[step].Presence != bounds.Absent {
+			s.unseen.most[step] = most(step)
 		}
-		set, open := row.Labels(&e.builder)
-		s := Series{Labels: set, Points: e.roomFor(steps)}
-		clear(s.Points[copy(s.Points, given):])
-		if !open.IsEmpty() {
-			s.unseen = opening(open, make([]float64, steps))
-		}
-		for step := 0; s.isUnseen() && step < len(given); step++ {
-			if given[step].Presence != bounds.Absent {
-				s.unseen.most[step] = most(step)
-			}
-		}
-		*v = append(*v, s)
+	}
+	return nil
+}
+
+// TakeTallies implements [points.Taker].
+func (t *taker) TakeTallies(row points.Row, tallies *bounds.Tallies) error {
+	place, found := t.places[string(row.Key())]
+	if found {
+		t.tallies[place].Join(tallies)
+		tallies.Release()
 		return nil
 	}
+	if t.places == nil {
+		t.places = map[string]int{}
+	}
+	t.places[string(row.Key())], t.tallies = len(t.taken), append(t.tallies, tallies)
+	_, err := t.add(row)
+	return err
 }

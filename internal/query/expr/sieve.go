@@ -41,7 +41,7 @@ func (s *sieve) barsOf(series *Series) []float64 {
 		return nil
 	}
 	s.key = s.by.key(s.key, series.Labels)
-	bars, n := s.bars[string(s.key)], s.k*len(series.Points)
+	bars, n := s.bars[string(s.key)], s.k*series.steps()
 	if bars == nil && n <= s.room {
 		bars = slices.Repeat([]float64{math.Inf(-1)}, n)
 		s.bars[string(s.key)], s.room = bars, s.room-n
@@ -61,8 +61,9 @@ func (s *sieve) span(p *bounds.Point) (worst, best float64) {
 // raise lets a series raise the bars.
 func (s *sieve) raise(series *Series) {
 	bars := s.barsOf(series)
-	for step := 0; bars != nil && step < len(series.Points); step++ {
-		p := &series.Points[step]
+	p := new(bounds.Point)
+	for step := range len(bars) / s.k {
+		series.get(step, p)
 		worst, _ := s.span(p)
 		if p.Presence != bounds.Certain || p.MayBeNaN || worst <= bars[step*s.k] {
 			continue
@@ -78,11 +79,13 @@ func (s *sieve) raise(series *Series) {
 // drop drops the points of a series that lie below the bars, and tells whether any is left.
 func (s *sieve) drop(series *Series) (isLeft bool) {
 	bars := s.barsOf(series)
-	for step := range series.Points {
-		p := &series.Points[step]
+	p := new(bounds.Point)
+	for step := range series.steps() {
+		series.get(step, p)
 		_, best := s.span(p)
 		if p.Presence != bounds.Absent && bars != nil && p.Missing == 0 && best < bars[step*s.k] {
 			*p = bounds.Point{}
+			series.put(step, *p)
 		}
 		isLeft = isLeft || p.Presence != bounds.Absent
 	}

@@ -3,6 +3,7 @@ package expr
 import (
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 )
 
@@ -74,7 +75,7 @@ func (e *evaluation) runSteps(p *program, into *splice, from, to int) error {
 
 // addSteps copies the steps of a series from one up to another, so that they begin at some step of a splice.
 func (e *evaluation) addSteps(into *splice, s *Series, from, to, first int) error {
-	if !hasPoint(s.Points[from:to]) {
+	if !bounds.HasPoint(s.Points[from:to]) {
 		return nil
 	}
 	key := everyLabel.keyOf(nil, *s)

@@ -286,7 +286,7 @@ func (e *evaluation) gather(v vector, by grouping) (g gathering, _ error) {
 	if err != nil || added == 0 {
 		return g, err
 	}
-	if err := cmp.Or(checkGuests(added*int64(len(v[0].Points))), e.hold(e.held+added*seriesBytes/2)); err != nil {
+	if err := cmp.Or(checkGuests(added*int64(v[0].steps())), e.hold(e.held+added*seriesBytes/2)); err != nil {
 		return g, err
 	}
 	for i := range guests {
@@ -337,9 +337,9 @@ func (e *evaluation) ruleOut(v vector) error {
 		if len(met[i]) == 0 {
 			continue
 		}
-		certain := make([]bool, len(listed[i].Points))
+		certain := make([]bool, listed[i].steps())
 		for step := range certain {
-			certain[step] = listed[i].Points[step].Presence == bounds.Certain
+			certain[step] = listed[i].presence(step) == bounds.Certain
 		}
 		for _, j := range met[i] {
 			hidden[j].unseen.ruleOut(listed[i].Labels, certain)

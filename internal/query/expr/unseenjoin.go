@@ -68,7 +68,7 @@ func (m matching) joinSeries(many, one vector, steps int) (vector, error) {
 // firstCertain returns the index of the first series that certainly has a point at a step, or -1.
 func (v vector) firstCertain(step int) int {
 	for i := range v {
-		if v[i].Points[step].Presence == bounds.Certain {
+		if v[i].presence(step) == bounds.Certain {
 			return i
 		}
 	}
@@ -85,14 +85,52 @@ type joiner struct {
 // join returns the results of a series. So many of its partners, which come first, certainly have its key. Two partners at once
 // would be an error, and the bounds are for the cases without that.
 func (j *joiner) join(s *Series, partners vector, own int) (rows vector) {
-	var chosen, before []*Series
-	row := 0
-	for step := range s.Points {
-		if s.Points[step].Presence == bounds.Absent {
+	steps := s.steps()
+	if own != 1 || s.isUnseen() {
+		return j.joinSteps(s, partners, own)
+	}
+	// At most steps the one partner is certain, so the others have no say.
+	j.pack(s)
+	sole, doubts := partners[0].column, Series{Labels: s.Labels}
+	for step := range sole.EachUnusual {
+		if sole.Presence(step) == bounds.Certain || s.column.IsAbsent(step) {
 			continue
 		}
-		if own == 1 && len(before) == 1 && before[0] == &partners[0] && partners[0].Points[step].Presence == bounds.Certain && !s.isUnseen() { // as at most steps
-			j.set(&rows[row].Points[step], &s.Points[step], &partners[0].Points[step], step)
+		if doubts.column == nil {
+			doubts.column = j.newColumn(steps)
+			doubts.column.Reset(steps)
+		}
+		doubts.put(step, s.at(step))
+		s.column.Drop(step)
+	}
+	result := j.headOf(s, []*Series{&partners[0]})
+	result.column = s.column
+	result.column.Combine(sole, j.columnwise, j.op)
+	if doubts.column != nil {
+		rows = j.joinSteps(&doubts, partners, own)
+	}
+	isTwin := func(row Series) bool { return !row.isUnseen() && labels.Equal(row.Labels, result.Labels) }
+	i := slices.IndexFunc(rows, isTwin)
+	if i >= 0 {
+		for step := range rows[i].Points {
+			if rows[i].Points[step].Presence != bounds.Absent {
+				result.column.Put(step, &rows[i].Points[step])
+			}
+		}
+		rows = slices.Delete(rows, i, i+1)
+	}
+	if !result.hasPoint() {
+		return rows
+	}
+	return append(vector{result}, rows...)
+}
+
+// joinSteps is join, for one step after another.
+func (j *joiner) joinSteps(s *Series, partners vector, own int) (rows vector) {
+	var chosen, before []*Series
+	row := 0
+	for step := range s.steps() {
+		if s.presence(step) == bounds.Absent {
 			continue
 		}
 		possible := partners
@@ -106,10 +144,10 @@ func (j *joiner) join(s *Series, partners vector, own int) (rows vector) {
 		var result bounds.Point
 		chosen = chosen[:0]
 		for k := range possible {
-			if possible[k].Points[step].Presence == bounds.Absent {
+			if possible[k].presence(step) == bounds.Absent {
 				continue
 			}
-			if p := j.op(s.Points[step], possible[k].Points[step], step); p.Presence != bounds.Absent {
+			if p := j.op(s.at(step), possible[k].at(step), step); p.Presence != bounds.Absent {
 				chosen = append(chosen, &possible[k])
 				orElse(&result, p)
 			}
@@ -118,7 +156,7 @@ func (j *joiner) join(s *Series, partners vector, own int) (rows vector) {
 			continue
 		}
 		if !slices.Equal(chosen, before) {
-			rows, row = j.with(rows, j.headOf(s, chosen), len(s.Points))
+			rows, row = j.with(rows, j.headOf(s, chosen), s.steps())
 			before, chosen = chosen, before
 		}
 		rows[row].Points[step] = result

@@ -35,7 +35,7 @@ func (v vector) exact() bool {
 
 func (v vector) bytes() (n int64) {
 	for i := range v {
-		n += max(seriesBytes, int64(v[i].Labels.ByteSize())) + pointBytes*int64(len(v[i].Points))
+		n += max(seriesBytes, int64(v[i].Labels.ByteSize())) + pointBytes*int64(v[i].steps())
 		if u := v[i].unseen; u != nil {
 			n += 8*int64(len(u.most)) + seriesBytes*int64(1+len(u.besides))
 		}
@@ -45,16 +45,7 @@ func (v vector) bytes() (n int64) {
 
 // withoutAbsent drops the series that have no point.
 func (v vector) withoutAbsent() vector {
-	return slices.DeleteFunc(v, func(s Series) bool { return !hasPoint(s.Points) })
-}
-
-func hasPoint(points []bounds.Point) bool {
-	for i := range points {
-		if points[i].Presence != bounds.Absent {
-			return true
-		}
-	}
-	return false
+	return slices.DeleteFunc(v, func(s Series) bool { return !s.hasPoint() })
 }
 
 // hold sets the memory that the evaluation has on its request's account.
@@ -91,18 +82,11 @@ func (e *evaluation) payOnReplica(bytes int64) error {
 }
 
 // roomFor returns memory for some points, which may hold anything.
-func (e *evaluation) roomFor(steps int) []bounds.Point {
-	if steps > len(e.arena) {
-		return make([]bounds.Point, steps)
-	}
-	room := e.arena[:steps:steps]
-	e.arena = e.arena[steps:]
-	return room
-}
+func (e *evaluation) roomFor(steps int) []bounds.Point { return take(&e.points, steps) }
 
 // absentPoints returns so many.
 func (e *evaluation) absentPoints(steps int) []bounds.Point {
-	if steps > len(e.arena) {
+	if steps > len(e.points) {
 		return make([]bounds.Point, steps)
 	}
 	room := e.roomFor(steps)
@@ -160,9 +144,9 @@ func (e *evaluation) inRuns(n, points int, do func(from, to int) error) error {
 // update replaces each point that is not absent.
 func (e *evaluation) update(v vector, steps int, f func(p bounds.Point, step int) bounds.Point) error {
 	return e.each(len(v), steps, func(i int) {
-		for step, p := range v[i].Points {
-			if p.Presence != bounds.Absent {
-				v[i].Points[step] = f(p, step)
+		for step := range steps {
+			if v[i].presence(step) != bounds.Absent {
+				v[i].put(step, f(v[i].at(step), step))
 			}
 		}
 	})
@@ -242,6 +226,9 @@ func (v vector) merged() (vector, error) {
 	groups, _ := everyLabel.split(v)
 	v = v[:len(groups)]
 	for i, group := range groups {
+		for k := 0; k < len(group) && len(group) > 1; k++ {
+			group[k].spread(newPoints)
+		}
 		v[i] = group[0]
 		if len(group) > 1 && v[i].isUnseen() {
 			v[i].unseen = &unseen{open: v[i].unseen.open, most: mostOf(group), besides: besidesAll(group)}
@@ -317,9 +304,8 @@ func (e *evaluation) eachColumn(groups []vector, steps int, work columnWork) err
 			n, width := len(groups[g]), min(columnsAtOnce, steps-first)
 			columns = slices.Grow(columns[:0], n*width)[:n*width]
 			for i := range groups[g] {
-				points := groups[g][i].Points[first : first+width]
-				for j := range points {
-					columns[j*n+i] = points[j]
+				for j := range width {
+					groups[g][i].get(first+j, &columns[j*n+i])
 				}
 			}
 			for j := range width {

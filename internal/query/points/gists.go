@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/model"
@@ -47,30 +46,32 @@ func (w *Worker) addGistsOf(chain []int, gists []gist.Gist) error {
 	w.setHistory(nil, nil)
 	f, holes := &w.windows, w.windows.allHoles
 	window := &f.ofGist
-	var tallies []bounds.Tally
+	var tallies *bounds.Tallies
 	var err error
-	if w.points = buffers.Sized(w.points, w.Buckets); w.Tally {
+	if w.Tally {
 		tallies, err = w.tallies()
+	} else {
+		w.column.Reset(w.Buckets)
 	}
 	for step := 0; step < w.Buckets && err == nil; step++ {
 		bucket := w.Bucket(step)
 		for len(holes) > 0 && holes[0].To <= bucket.From {
 			holes = holes[1:]
 		}
-		if w.Tally && (len(holes) == 0 || holes[0].From >= bucket.To) && tallies[step].AddGist(&f.function, bucket, &gists[step]) {
+		if w.Tally && (len(holes) == 0 || holes[0].From >= bucket.To) && tallies.At(step).AddGist(&f.function, bucket, &gists[step]) {
 			continue
 		}
 		f.history.CutHoles(window, bucket.From-1, bucket.To-1)
 		window.SetGist(&gists[step])
 		switch p := f.caller.Call(f.function, window, bounds.Exactly(0)); {
 		case !w.Tally:
-			w.points[step] = p
+			w.column.Put(step, &p)
 		case p.Presence != bounds.Absent:
-			tallies[step].Add(p)
+			tallies.At(step).Add(p)
 		}
 	}
 	if err = cmp.Or(err, w.spend(time.Duration(w.Buckets)*windowCost)); err != nil || w.Tally {
 		return err
 	}
-	return w.addPoints(nil)
+	return w.addColumn()
 }

@@ -17,6 +17,8 @@ type levelWork struct {
 	runs         []model.Fact
 	times        []float64
 	stretches    []model.Stretch
+	// samples has the index of the sample that stands in each bucket, or -1, and doubted the buckets whose stand is doubtful.
+	samples, doubted []int32
 }
 
 // stand says which of a chain's readings gives the level at an instant.
@@ -210,42 +212,59 @@ func (w *Worker) limitsOf(s *stand) scrape.Limits {
 	return all
 }
 
-// setLevels sets the worker's points to the levels of a series.
-func (w *Worker) setLevels(times []int64, values []float64) {
-	clear(w.points)
-	at, isWhole := 0, len(times) == len(w.times)
-	for i := range w.levels.stands {
-		s := &w.levels.stands[i]
-		if isWhole && s.index > 0 && times[s.index] == s.time && scrape.IsKnown(values[s.index]) {
+// findSamples finds those that stand, among some times.
+func (l *levelWork) findSamples(times []int64, isWhole bool) {
+	l.samples, l.doubted = buffers.Sized(l.samples, len(l.stands)), l.doubted[:0]
+	at := 0
+	for i := range l.stands {
+		s := &l.stands[i]
+		if isWhole && s.index > 0 {
 			at = int(s.index)
-			w.points[i].Set(values[at], 0)
-			continue
 		}
 		for s.held && at < len(times) && times[at] < s.time {
 			at++
 		}
+		l.samples[i] = -1
 		switch {
-		case s.doubtful && w.isTarget(): // it is among the unseen
-		case s.doubtful && s.certain:
-			w.points[i] = unknown(w.limitsOf(s), bounds.Certain, s.missing)
 		case s.doubtful:
-			w.points[i] = unknown(w.limitsOf(s), bounds.Possible, s.missing)
-		case !s.held || at == len(times) || times[at] != s.time:
-		case scrape.IsKnown(values[at]):
-			w.points[i] = bounds.Exactly(values[at])
-		case !w.Observed:
-			w.points[i] = unknown(w.limitsOf(s), bounds.Certain, 1)
+			l.doubted = append(l.doubted, int32(i))
+		case s.held && at < len(times) && times[at] == s.time:
+			l.samples[i] = int32(at)
 		}
 	}
 }
 
-// setUnseenLevels sets the worker's points to what a target's holes may hide.
+// setLevels sets the worker's column to the levels of a series.
+func (w *Worker) setLevels(times []int64, values []float64) {
+	l := &w.levels
+	if !w.hasTimes {
+		l.findSamples(times, len(times) == len(w.times))
+	}
+	w.column.Reset(w.Buckets)
+	for _, step := range w.column.Pick(values, l.samples) {
+		switch v := values[l.samples[step]]; {
+		case scrape.IsKnown(v):
+			w.column.PutExactly(step, v)
+		case !w.Observed:
+			w.column.Put(step, new(unknown(w.limitsOf(&l.stands[step]), bounds.Certain, 1)))
+		}
+	}
+	for i := 0; i < len(l.doubted) && !w.isTarget(); i++ { // a target's series is among the unseen there
+		s, presence := &l.stands[l.doubted[i]], bounds.Possible
+		if s.certain {
+			presence = bounds.Certain
+		}
+		w.column.Put(int(l.doubted[i]), new(unknown(w.limitsOf(s), presence, s.missing)))
+	}
+}
+
+// setUnseenLevels sets the worker's unseen points to what a target's holes may hide.
 func (w *Worker) setUnseenLevels() hidden {
-	clear(w.points)
+	clear(w.unseen)
 	for i := range w.levels.stands {
 		s := &w.levels.stands[i]
 		if s.doubtful {
-			w.points[i] = unknown(w.limitsOf(s), bounds.Possible, s.missing)
+			w.unseen[i] = unknown(w.limitsOf(s), bounds.Possible, s.missing)
 		}
 	}
 	return func(step int) (most, total float64) {

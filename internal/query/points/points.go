@@ -59,9 +59,18 @@ type Question struct {
 	Block int64
 	// Only limits the answer to a part. The asked node sees to that, so it does not travel.
 	Only Part
-	// Take, unless it is nil, gets each series in place of the reply. That is for a [Program]. It keeps no argument.
-	// For an unseen series, most says how many that stands for at a step.
-	Take func(row Row, points []bounds.Point, most func(step int) float64) error
+	// Taker, unless it is nil, gets the rows in place of the reply. That is for a [Program].
+	Taker Taker
+}
+
+// Taker gets the rows of a question without their bytes. It keeps no argument but tallies.
+type Taker interface {
+	// TakeListed gets a series.
+	TakeListed(row Row, points *bounds.Column) error
+	// TakeUnseen gets an unseen series, which stands for so many at each step.
+	TakeUnseen(row Row, points []bounds.Point, most func(step int) float64) error
+	// TakeTallies gets some of a group's tallies.
+	TakeTallies(row Row, tallies *bounds.Tallies) error
 }
 
 // Part says which rows of a selector are wanted.

@@ -210,7 +210,7 @@ func (w *Worker) addUnseenOf(r relabelled, g guise) error {
 		return err
 	}
 	most, total := make([]float64, w.Buckets), make([]float64, w.Buckets)
-	for i, p := range w.points {
+	for i, p := range w.unseen {
 		if p.Presence != bounds.Absent || w.Function != LastScrape { // one sample makes no rate, but two guises' may
 			most[i], total[i] = crowd(i)
 		}
@@ -224,12 +224,12 @@ func (w *Worker) addUnseenOf(r relabelled, g guise) error {
 	if _, err := w.setUnseen(); err != nil {
 		return err
 	}
-	for i := range w.points {
+	for i := range w.unseen {
 		if most[i] == 0 {
-			w.points[i] = bounds.Point{}
+			w.unseen[i] = bounds.Point{}
 		}
 	}
 	w.fix(g.terms[0])
 	w.setUnseenKey(r.metric)
-	return w.addPoints(func(step int) (float64, float64) { return most[step], total[step] })
+	return w.addCrowds(func(step int) (float64, float64) { return most[step], total[step] })
 }

@@ -82,6 +82,9 @@ func (r Row) Labels(b *labels.ScratchBuilder) (_ labels.Labels, open Names) {
 // borrowed returns some bytes as text, for a builder that copies it.
 func borrowed(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
+// Key returns bytes that are the same for the rows with the same labels.
+func (r Row) Key() []byte { return r.key }
+
 // KeyBytes is about the size of its labels.
 func (r Row) KeyBytes() int64 { return int64(len(r.key)) }
 
@@ -102,12 +105,10 @@ func (r Row) Points(points []bounds.Point, most []float64) error {
 }
 
 // AddTo adds the row's tally for each bucket to others.
-func (r Row) AddTo(tallies []bounds.Tally) (err error) {
+func (r Row) AddTo(tallies *bounds.Tallies) (err error) {
 	for _, part := range r.parts {
 		in := codec.Reader{B: part}
-		for i := range tallies {
-			tallies[i].Receive(&in)
-		}
+		tallies.Receive(&in)
 		err = cmp.Or(err, in.Err())
 	}
 	return err

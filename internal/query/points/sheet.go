@@ -8,7 +8,7 @@ import (
 
 // sheet has the tallies of some groups. One task after another adds to it, so that few travel.
 type sheet struct {
-	rows map[string][]bounds.Tally
+	rows map[string]*bounds.Tallies
 	paid int // rows
 }
 
@@ -24,7 +24,7 @@ func (j *Job) takeSheet() *sheet {
 	defer j.mu.Unlock()
 	n := len(j.sheets) - 1
 	if n < 0 {
-		return &sheet{rows: map[string][]bounds.Tally{}}
+		return &sheet{rows: map[string]*bounds.Tallies{}}
 	}
 	s := j.sheets[n]
 	j.sheets = j.sheets[:n]
@@ -43,7 +43,7 @@ func (j *Job) finish(s *sheet) []*sheet {
 }
 
 // tallies returns those of the group with the worker's key.
-func (w *Worker) tallies() ([]bounds.Tally, error) {
+func (w *Worker) tallies() (*bounds.Tallies, error) {
 	s := w.sheet
 	if row := s.rows[string(w.key)]; row != nil {
 		return row, nil
@@ -59,7 +59,7 @@ func (w *Worker) tallies() ([]bounds.Tally, error) {
 	if err != nil {
 		return nil, err
 	}
-	row := make([]bounds.Tally, w.Buckets)
+	row := bounds.NewTallies(w.Buckets)
 	s.rows[string(w.key)] = row
 	return row, nil
 }
@@ -74,10 +74,12 @@ func (w *Worker) writeSheets(sheets []*sheet) error {
 	for _, s := range sheets[1:] {
 		for key, row := range s.rows {
 			before := sheets[0].rows[key]
-			for i := range before {
-				row[i].Join(&before[i])
+			if before == nil {
+				sheets[0].rows[key] = row
+			} else {
+				before.Join(row)
+				row.Release()
 			}
-			sheets[0].rows[key] = row
 		}
 	}
 	return cmp.Or(w.writeSheet(sheets[0]), w.writeLacking())
@@ -87,13 +89,19 @@ func (w *Worker) writeSheet(s *sheet) error {
 	w.windows.sweep.Flush()
 	defer clear(s.rows)
 	for key, row := range s.rows {
-		w.data = w.data[:0]
-		for i := range row {
-			w.data = row[i].Append(w.data)
-		}
-		if err := w.write([]byte(key), w.data); err != nil {
+		err := w.writeTallies([]byte(key), row)
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (w *Worker) writeTallies(key []byte, row *bounds.Tallies) error {
+	if w.Taker != nil {
+		return w.Taker.TakeTallies(Row{key: key}, row)
+	}
+	w.data = row.Append(w.data[:0])
+	row.Release()
+	return w.write(key, w.data)
 }

@@ -21,6 +21,7 @@ type Subquery struct {
 
 	history History
 	sweep   bounds.Sweep
+	swept   bounds.Column
 	caller  *bounds.Caller
 	times   []int64
 	holes   []model.Hole
@@ -39,9 +40,11 @@ func (s *Subquery) Apply(ctx context.Context, points []bounds.Point, first, step
 		}
 	}
 	results := make([]bounds.Point, s.Grid.Buckets)
+	s.swept.Reset(len(results))
 	s.sweep.Parameter = s.Parameter
 	s.sweep.SetTimes(s.Function, &s.Grid, 0, len(results), s.times, s.holes)
-	left := s.sweep.ApplyToPoints(func(i int) *bounds.Point { return &points[(s.times[i]-first)/step] }, results)
+	left := s.sweep.ApplyToPoints(func(i int) *bounds.Point { return &points[(s.times[i]-first)/step] }, &s.swept)
+	s.swept.Spread(results)
 	if len(left) == 0 {
 		return results, ctx.Err()
 	}

@@ -35,6 +35,8 @@ type targetWork struct {
 	lanes  []lane
 	times  []int64
 	values []float64
+	// present has the scrapes of the series before, if that was one lane.
+	present []series.Stretch
 }
 
 // term is what one source has of a metric.
@@ -218,6 +220,7 @@ func (w *Worker) take(chain []int, metric string) error {
 		own, _ := slices.BinarySearch(w.times[before:], w.takenOver(k))
 		w.times = w.times[:before+own]
 	}
+	w.targets.present = w.targets.present[:0]
 	w.prepare()
 	return nil
 }
@@ -330,6 +333,13 @@ type lane struct{ term, index int }
 // addJoined adds the series with the worker's key, from lanes that share no scrape.
 func (w *Worker) addJoined(lanes []lane) (err error) {
 	times, values := w.targets.times[:0], w.targets.values[:0]
+	present := w.targets.terms[lanes[0].term].Lanes[lanes[0].index].Present
+	isSole := len(w.chain) == 1 && len(lanes) == 1
+	w.hasTimes = isSole && slices.Equal(present, w.targets.present)
+	w.targets.present = w.targets.present[:0]
+	if isSole {
+		w.targets.present = append(w.targets.present, present...)
+	}
 	for _, l := range lanes {
 		t, before := w.targets.terms[l.term], len(values)
 		values, err = t.Values(values, l.index, series.Stretch{To: len(t.Times)})
@@ -371,7 +381,7 @@ func (w *Worker) addUnseen(metric string) error {
 		return err
 	}
 	w.setUnseenKey(metric)
-	return w.addPoints(crowd)
+	return w.addCrowds(crowd)
 }
 
 // mayHide tells whether the chain has any hole that matters. Most have none.

@@ -20,6 +20,8 @@ type Team struct {
 	// Batches have the tasks of each question.
 	Batches [][][]Task
 	Cost    time.Duration
+	// HasTargets tells that it reads the samples of targets, whose number of series the cost can only guess.
+	HasTargets bool
 	// Memory grows by what the work holds.
 	Memory level.Memory
 
@@ -57,7 +59,6 @@ func (q *Question) Concerns(s *catalog.Source) bool {
 const streamsTogether = 64
 
 // A target may have a hundred times the usual series, so even a little expected work on targets is cut up for the idle cores.
-// They join in only if the first turn does not finish it.
 const leastBatchCost, batchesEachCore = 100 * time.Microsecond, 3
 
 // member is a machine of a team.
@@ -74,7 +75,8 @@ func NewTeam(questions []*Question, selected [][]catalog.Selected, memory level.
 	t := &Team{Questions: questions, Memory: memory, maxWork: time.Duration(max(cores, 2)) * workEachCore}
 	members, owners := t.findMembers(selected)
 	batchCost := taskCost
-	if !questions[0].Lists() && len(members) > 0 && members[0].isTarget {
+	t.HasTargets = !questions[0].Lists() && len(members) > 0 && members[0].isTarget
+	if t.HasTargets {
 		batchCost = min(max(t.Cost/time.Duration(batchesEachCore*idleCores+1), leastBatchCost), taskCost)
 	}
 	t.makeBatches(members, batchCost)

@@ -24,8 +24,7 @@ type windowWork struct {
 	ofGist   bounds.Window
 	most     []float64
 	sweep    bounds.Sweep
-	// swept tells that the sweep has the times of the whole chain, and allHoles its holes.
-	swept    bool
+	// allHoles has those of the whole chain.
 	allHoles []model.Hole
 }
 
@@ -39,7 +38,7 @@ func (f *windowWork) begin(function string) {
 func (w *Worker) findHoles() {
 	f := &w.windows
 	f.holes = buffers.Sized(f.holes, len(w.chain))
-	f.swept, f.allHoles = false, f.allHoles[:0]
+	f.allHoles = f.allHoles[:0]
 	for k, source := range w.chain {
 		f.holes[k] = f.holes[k][:0]
 		if !w.Observed {
@@ -79,24 +78,25 @@ func (w *Worker) stepsOf(times []int64) (first, end int) {
 
 // addWindows adds the function of each window of a series. The sweep takes nearly all, and the caller the rest one by one.
 func (w *Worker) addWindows(times []int64, values []float64) (err error) {
-	f, isWhole := &w.windows, len(times) == len(w.times) && len(times) > 0
-	points, tallies := w.points, []bounds.Tally(nil)
+	f, points, tallies := &w.windows, &w.column, (*bounds.Tallies)(nil)
 	if w.Tally && f.function.AddsUp() && len(times) >= 2 {
 		points = nil
 		tallies, err = w.tallies()
 	}
-	if !f.swept || !isWhole {
+	if !w.hasTimes {
 		first, end := w.stepsOf(times)
 		f.sweep.SetTimes(f.function, &w.Grid, first, end, times, f.allHoles)
 	}
-	f.swept, f.sweep.Parameter = isWhole && &times[0] == &w.times[0], w.Parameter
+	f.sweep.Parameter = w.Parameter
 	if err == nil && f.sweep.Visits() > 0 {
 		err = w.spend(time.Duration(f.sweep.Visits()) * sampleCost)
 	}
 	if err != nil {
 		return err
 	}
-	clear(points)
+	if points != nil {
+		points.Reset(w.Buckets)
+	}
 	left := f.sweep.Apply(values, points, tallies)
 	for known := 0; len(left) > 0 && err == nil; left = left[1:] {
 		step := int(left[0])
@@ -106,16 +106,16 @@ func (w *Worker) addWindows(times []int64, values []float64) (err error) {
 		known--
 		switch p := w.pointAt(step); {
 		case points != nil:
-			points[step] = p
+			points.Put(step, &p)
 		case p.Presence != bounds.Absent:
-			tallies[step].Add(p)
+			tallies.At(step).Add(p)
 		}
 		err = w.spendOn(&f.window)
 	}
 	if points == nil || err != nil {
 		return err
 	}
-	return w.addPoints(nil)
+	return w.addColumn()
 }
 
 // setHistoryOf sets the history for the first of some steps and those that follow it closely, and returns how many those are.
@@ -148,13 +148,13 @@ func (w *Worker) pointAt(step int) bounds.Point {
 // readings which a gap certainly has, and its answers must not widen.
 var scanned = []string{"avg_over_time", "sum_over_time", "count_over_time", "min_over_time", "max_over_time", "last_over_time"}
 
-// setUnseenWindows sets the worker's points to those of series that have samples only in a target's holes.
+// setUnseenWindows sets the worker's unseen points to those of series that have samples only in a target's holes.
 func (w *Worker) setUnseenWindows() (hidden, error) {
 	f := &w.windows
 	w.setHistory(nil, nil)
 	f.most = buffers.Sized(f.most, w.Buckets)
 	clear(f.most)
-	clear(w.points)
+	clear(w.unseen)
 	var before shape
 	for i, holes := 0, f.history.holes; i < w.Buckets; i++ {
 		bucket := w.Bucket(i)
@@ -175,11 +175,11 @@ func (w *Worker) setUnseenWindows() (hidden, error) {
 			continue
 		}
 		own := w.shapeOf(&f.window, i)
-		if own == before && own.Count > 0 && w.points[i-1].Presence != bounds.Absent { // as all through a long hole
-			w.points[i] = w.points[i-1]
+		if own == before && own.Count > 0 && w.unseen[i-1].Presence != bounds.Absent { // as all through a long hole
+			w.unseen[i] = w.unseen[i-1]
 			continue
 		}
-		before, w.points[i] = own, w.call(i)
+		before, w.unseen[i] = own, w.call(i)
 		if err := w.spendOn(&f.window); err != nil {
 			return nil, err
 		}

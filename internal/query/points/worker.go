@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
@@ -30,9 +30,13 @@ type Worker struct {
 	limits []scrape.Limits
 	// times are those of the chain's readings that stand.
 	times []int64
+	// hasTimes tells that the series in hand has the times of the one before, for which the levels or the sweep are prepared.
+	hasTimes bool
 
-	labels    []catalog.Label
-	points    []bounds.Point
+	labels []catalog.Label
+	// column has the points of the series in hand, and unseen those of what holes may hide.
+	column    bounds.Column
+	unseen    []bounds.Point
 	key, data []byte
 }
 
@@ -82,7 +86,7 @@ func (w *Worker) Run(ctx context.Context, out []byte, j *Job, in Input) ([]byte,
 
 // IsSmall tells whether the worker's memory is worth keeping for later questions.
 func (w *Worker) IsSmall() bool {
-	return cap(w.times)+cap(w.points) <= 1<<17 && len(w.targets.terms) <= 16
+	return cap(w.times)+cap(w.unseen) <= 1<<17 && len(w.targets.terms) <= 16
 }
 
 func (w *Worker) write(key, data []byte) error {
@@ -152,7 +156,7 @@ func (w *Worker) spanOf(source int) model.Span {
 
 // prepare finds what all series of the chain have in common, once its times are set.
 func (w *Worker) prepare() {
-	w.points = buffers.Sized(w.points, w.Buckets)
+	w.unseen, w.hasTimes = buffers.Sized(w.unseen, w.Buckets), false
 	switch w.Function {
 	case Level:
 		w.findStands()
@@ -195,7 +199,7 @@ func (w *Worker) addSeries(times []int64, values []float64) error {
 	if err := cmp.Or(w.ctx.Err(), w.spend(time.Duration(len(times))*sampleCost+time.Duration(w.Buckets)*pointCost)); err != nil {
 		return err
 	}
-	if w.ReportsHoles {
+	if w.ReportsHoles && vector.FirstUnusual(values) < len(values) {
 		w.noteUnknown(times, values)
 	}
 	switch w.Function {
@@ -203,7 +207,7 @@ func (w *Worker) addSeries(times []int64, values []float64) error {
 		return w.writeSamples(times, values)
 	case Level, LastScrape:
 		w.setLevels(times, values)
-		return w.addPoints(nil)
+		return w.addColumn()
 	}
 	return w.addWindows(times, values)
 }
@@ -211,48 +215,55 @@ func (w *Worker) addSeries(times []int64, values []float64) error {
 // hidden says how many series an unseen point stands for, and the most that they add up to.
 type hidden func(step int) (most, total float64)
 
-// addPoints adds the worker's points to the row of its key. They are unseen unless crowd is nil.
-func (w *Worker) addPoints(crowd hidden) error {
+// addColumn adds the worker's column to the row of its key.
+func (w *Worker) addColumn() error {
 	switch {
-	case !slices.ContainsFunc(w.points, func(p bounds.Point) bool { return p.Presence != bounds.Absent }):
+	case !w.column.HasPoint():
 		return nil
 	case w.Tally:
-		return w.tallyPoints(crowd)
-	case w.Take != nil && crowd == nil:
-		return w.Take(Row{key: w.key}, w.points, nil)
-	case w.Take != nil:
-		return w.Take(Row{key: w.key}, w.points, func(step int) float64 {
-			most, _ := crowd(step)
-			return most
-		})
+		row, err := w.tallies()
+		if err == nil {
+			row.Add(&w.column, w.OnlyCounts)
+		}
+		return err
+	case w.Taker != nil:
+		return w.Taker.TakeListed(Row{key: w.key}, &w.column)
 	}
-	if crowd == nil {
-		w.data = bounds.AppendPoints(w.data[:0], w.points)
-		return w.writeRow()
+	w.data = w.column.Append(w.data[:0])
+	return w.writeRow()
+}
+
+// addCrowds adds the worker's unseen points to the row of its key.
+func (w *Worker) addCrowds(crowd hidden) error {
+	most := func(step int) float64 {
+		most, _ := crowd(step)
+		return most
+	}
+	switch {
+	case !bounds.HasPoint(w.unseen):
+		return nil
+	case w.Tally:
+		return w.tallyCrowds(crowd)
+	case w.Taker != nil:
+		return w.Taker.TakeUnseen(Row{key: w.key}, w.unseen, most)
 	}
 	w.data = w.data[:0]
-	for i, p := range w.points {
-		w.data = p.Append(w.data)
-		if p.Presence != bounds.Absent {
-			most, _ := crowd(i)
-			w.data = bounds.AppendFloat(w.data, most)
+	for i := range w.unseen {
+		if w.unseen[i].Presence == bounds.Absent {
+			w.data = append(w.data, byte(bounds.Absent))
+		} else {
+			w.data = bounds.AppendFloat(w.unseen[i].Append(w.data), most(i))
 		}
 	}
 	return w.writeRow()
 }
 
-func (w *Worker) tallyPoints(crowd hidden) error {
+func (w *Worker) tallyCrowds(crowd hidden) error {
 	row, err := w.tallies()
-	for i := range row {
-		switch p := &w.points[i]; {
-		case p.Presence == bounds.Absent:
-		case crowd == nil && w.OnlyCounts:
-			row[i].AddCounted(p)
-		case crowd == nil:
-			row[i].Add(*p)
-		default:
+	for i := 0; i < len(w.unseen) && err == nil; i++ {
+		if w.unseen[i].Presence != bounds.Absent {
 			most, total := crowd(i)
-			row[i].AddCrowd(bounds.Crowd{Point: *p, Most: most}, total)
+			row.At(i).AddCrowd(bounds.Crowd{Point: w.unseen[i], Most: most}, total)
 		}
 	}
 	return err

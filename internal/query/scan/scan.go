@@ -85,6 +85,8 @@ type scan struct {
 	holes     atomic.Int64 // counted so far
 	sources   atomic.Int64 // likewise
 	bytes     atomic.Int64 // written so far
+	// isCostGuessed has the idle cores join in at once, since the tasks may take a hundred times as long as expected.
+	isCostGuessed bool
 }
 
 // worker is the memory of a running task.
@@ -165,6 +167,9 @@ func (sc *Scanner) runTasks(
 	}
 	if max(job.Cost, job.Rank) <= sched.LightCost {
 		job.Tasks = min(tasks, int(cost/turnLength)+1)
+		if s.isCostGuessed {
+			job.Tasks = max(job.Tasks, min(tasks, sc.scheduler.IdleCores()))
+		}
 	}
 	for ; job.Tasks > 0; job.Tasks = tasks - int(begun.Load()) {
 		if err := sc.scheduler.Run(ctx, job); err != nil {

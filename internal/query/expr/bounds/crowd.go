@@ -1,7 +1,5 @@
 package bounds
 
-import "slices"
-
 // Crowd stands for up to Most series that a hole may hide. Each may be there or not, with any value within the bounds.
 // Most may be infinite.
 type Crowd struct {
@@ -32,7 +30,7 @@ func (reduce Aggregation) Among(name string, points []Point, crowds []Crowd) Poi
 	if len(crowds) == 0 {
 		return reduce(points)
 	}
-	if Tallies(name) {
+	if IsTallied(name) {
 		var t Tally
 		for _, p := range points {
 			t.Add(p)
@@ -42,14 +40,14 @@ func (reduce Aggregation) Among(name string, points []Point, crowds []Crowd) Poi
 		}
 		return t.Finish(name)
 	}
-	each, all := 2.0, 0.0 // two are as good as many, unless their number matters
-	if slices.Contains([]string{"quantile", "stddev", "stdvar"}, name) {
+	each := 2.0 // two are as good as many, unless their number matters
+	if Aggregator(name).Spells() {
 		each = inf
 	}
 	for _, c := range crowds {
-		points, all = append(points, c.Point), all+c.Most
+		points = append(points, c.Point)
 	}
-	if each == inf && all > mostSpelled {
+	if each == inf && areTooMany(crowds) {
 		any := hullWithLosses(points)
 		r := reduce([]Point{any, any})
 		r.Missing -= any.Missing
@@ -62,4 +60,13 @@ func (reduce Aggregation) Among(name string, points []Point, crowds []Crowd) Poi
 		}
 	}
 	return reduce(points)
+}
+
+// areTooMany tells whether some crowds stand for too many series to take them one by one.
+func areTooMany(crowds []Crowd) bool {
+	all := 0.0
+	for i := range crowds {
+		all += crowds[i].Most
+	}
+	return all > mostSpelled
 }

@@ -1,63 +1,14 @@
 package bounds
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
-	"sync"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
-
-// Half is the first half of an aggregation: what that needs of some points. Halves join, and the result does not depend on how
-// the points were shared among them. The zero Half has no point.
-type Half struct {
-	tally Tally
-	// best is the least or the greatest point.
-	best Point
-	// spelled, unless it is nil, has the points that count one by one.
-	spelled *spelled
-	// most is how many unseen series it has.
-	most  float64
-	marks uint8
-}
-
-type spelled struct {
-	// points has so many, as [AppendPoints] writes them. That takes a fifth of their memory.
-	points []byte
-	count  int
-	crowds []Crowd
-}
-
-// The marks of a half. A bound of a sum is −0 only if that of every term is.
-const (
-	hasPoint = 1 << iota
-	hasCrowd
-	lowerIsNoMinusZero
-	upperIsNoMinusZero
-)
-
-// IsEmpty tells whether it has no point.
-func (h *Half) IsEmpty() bool { return h.marks == 0 }
-
-// Most returns how many series its crowds stand for.
-func (h *Half) Most() float64 { return h.most }
-
-// Reset empties it, and keeps its memory.
-func (h *Half) Reset() {
-	*h = Half{spelled: h.spelled}
-	if h.spelled != nil {
-		*h.spelled = spelled{points: h.spelled.points[:0], crowds: h.spelled.crowds[:0]}
-	}
-}
-
-func (h *Half) spell() *spelled {
-	if h.spelled == nil {
-		h.spelled = new(spelled)
-	}
-	return h.spelled
-}
 
 // Aggregator is an aggregation of PromQL, in two halves.
 type Aggregator string
@@ -68,281 +19,234 @@ func (a Aggregator) Exists() bool { return Aggregations[string(a)] != nil || a =
 // Spells tells whether its halves keep every point.
 func (a Aggregator) Spells() bool { return a == "quantile" || a == "stddev" || a == "stdvar" }
 
-// Add adds each point of a series that is not absent to the half of its step.
-func (a Aggregator) Add(halves []Half, points []Point) {
-	add := (*Half).addSpelled
-	switch a {
-	case "sum":
-		add = (*Half).addTerm
-	case "avg":
-		add = (*Half).addToMean
-	case "count", "group":
-		add = (*Half).addCounted
-	case "max":
-		add = (*Half).addToGreatest
-	case "min":
-		add = (*Half).addToLeast
-	}
-	halves = halves[:len(points)]
-	for i := range points {
-		if points[i].Presence != Absent {
-			add(&halves[i], &points[i])
-			halves[i].marks |= hasPoint
-		}
-	}
+func (a Aggregator) adds() bool  { return a == "sum" || a == "avg" }
+func (a Aggregator) picks() bool { return a == "min" || a == "max" }
+
+// Halves is the first half of an aggregation: what that needs of the points of a group, at each of some steps. Halves join, and
+// the result does not depend on how the points were shared among them. It needs a Reset first.
+type Halves struct {
+	how Aggregator
+	// The usual points are counted in totals, and are kept there, in best or in sheets.
+	totals totals
+	best   Column
+	sheets sheets
+	odd    sparse[half]
+
+	spare  *Column
+	usual  usualPoints
+	points []Point
 }
 
-// AddCrowds is Add for an unseen series, which stands for so many at each step.
-func (a Aggregator) AddCrowds(halves []Half, points []Point, most []float64) {
-	for i := range points {
-		if points[i].Presence == Absent {
-			continue
-		}
-		h, crowd := &halves[i], Crowd{points[i], most[i]}
-		h.most, h.marks = h.most+crowd.Most, h.marks|hasCrowd|lowerIsNoMinusZero|upperIsNoMinusZero
-		switch {
-		case a.Spells():
-			h.spell().crowds = append(h.spell().crowds, crowd)
-		case a == "max":
-			h.addToGreatest(&crowd.Point)
-		case a == "min":
-			h.addToLeast(&crowd.Point)
-		default:
-			h.tally.AddCrowd(crowd, inf)
-		}
+// Reset makes it the halves of no point. It keeps its own memory, and lets go of what it has shared.
+func (h *Halves) Reset(how Aggregator, steps int) {
+	h.how, h.sheets = how, sheets{}
+	h.totals.reset(steps)
+	h.odd.reset(steps)
+	if !how.picks() {
+		return
 	}
-}
-
-func isMinusZero(v float64) bool { return math.Float64bits(v) == 1<<63 }
-
-func (h *Half) addTerm(p *Point) {
-	h.tally.add(p)
-	if !isMinusZero(p.Lower) {
-		h.marks |= lowerIsNoMinusZero
+	worst := inf
+	if how == "max" {
+		worst = -inf
 	}
-	if !isMinusZero(p.Upper) || p.Presence == Possible {
-		h.marks |= upperIsNoMinusZero
-	}
+	h.best = ColumnIn(buffers.Sized(h.best.values, ColumnFloats*steps))
+	vector.Fill(h.best.values, worst)
 }
 
-// addToMean keeps the possible points, since only some of them may lower a mean.
-func (h *Half) addToMean(p *Point) {
-	if p.Presence == Possible {
-		h.addSpelled(p)
-	} else {
-		h.addTerm(p)
-	}
-}
+// Steps returns their number.
+func (h *Halves) Steps() int { return len(h.totals.counts) }
 
-func (h *Half) addCounted(p *Point) { h.tally.AddCounted(p) }
-
-// AddCounted is [Tally.Add] for a tally that is only to give a count.
-func (t *Tally) AddCounted(p *Point) {
-	if p.Presence == Certain && p.Missing == 0 {
-		t.count++
-	} else {
-		t.Add(p.At(0))
-	}
-}
-
-func (h *Half) addSpelled(p *Point) {
-	s := h.spell()
-	s.points, s.count = p.appendQuickly(s.points), s.count+1
-}
-
-// isCertainNumber tells whether a point certainly is there, and is a number.
-func (p *Point) isCertainNumber() bool { return p.Presence == Certain && !p.MayBeNaN }
-
-// Widest returns the bounds of a point with all that it has lost.
-func (p *Point) Widest() (least, most float64) { return p.widestBounds() }
-
-// liesFarBelow tells that a point is less than another whatever both have lost. It has no branch, since losses come at random.
-func (p *Point) liesFarBelow(q *Point) bool {
-	return q.Lower-p.Upper > 2*((p.most-p.least)+(q.most-q.least))
-}
-
-func (h *Half) addToGreatest(p *Point) {
-	switch best := &h.best; {
-	case best.Presence == Absent:
-		*best = *p
-	case !best.isCertainNumber() || !p.isCertainNumber():
-		*best = Aggregations["max"]([]Point{*best, *p})
-	case p.liesFarBelow(best):
-		best.Missing += p.Missing
-	default:
-		best.joinSure(p, func(a, b float64) float64 { return max(a, b) })
-	}
-}
-
-func (h *Half) addToLeast(p *Point) {
-	switch best := &h.best; {
-	case best.Presence == Absent:
-		*best = *p
-	case !best.isCertainNumber() || !p.isCertainNumber():
-		*best = Aggregations["min"]([]Point{*best, *p})
-	case best.liesFarBelow(p):
-		best.Missing += p.Missing
-	default:
-		best.joinSure(p, func(a, b float64) float64 { return min(a, b) })
-	}
-}
-
-// joinSure makes a sure point the least or the greatest of itself and another.
-func (p *Point) joinSure(q *Point, choose func(a, b float64) float64) {
-	least, most := p.widestBounds()
-	otherLeast, otherMost := q.widestBounds()
-	p.Lower, p.Upper, p.Missing = choose(p.Lower, q.Lower), choose(p.Upper, q.Upper), p.Missing+q.Missing
-	if p.lost || q.lost {
-		*p = p.between(choose(least, otherLeast), choose(most, otherMost))
-	}
-}
-
-// Join adds another half to one.
-func (a Aggregator) Join(h, other *Half) {
-	h.tally.Join(&other.tally)
-	h.most, h.marks = h.most+other.most, h.marks|other.marks
+// Add adds the points of a column, from some step of that on.
+func (h *Halves) Add(c *Column, first int) {
+	f := c.figures(first, h.Steps())
+	h.totals.count(f)
 	switch {
-	case other.best.Presence == Absent:
-	case a == "max":
-		h.addToGreatest(&other.best)
-	default:
-		h.addToLeast(&other.best)
+	case h.how.adds():
+		h.totals.add(f, c.lost)
+	case h.how.picks():
+		h.keepBest(f, c.lost)
+	case h.how.Spells():
+		h.sheets.add(f, c.lost, func(step int) { h.how.add(h.odd.at(step), new(c.At(first+step))) })
 	}
-	if other.spelled != nil {
-		s := h.spell()
-		s.points, s.crowds = append(s.points, other.spelled.points...), append(s.crowds, other.spelled.crowds...)
-		s.count += other.spelled.count
+	for step, p := range c.eachOdd {
+		if step >= first && step < first+h.Steps() {
+			h.how.add(h.odd.at(step-first), p)
+		}
 	}
 }
 
-// Append appends the half.
-func (h *Half) Append(b []byte) []byte {
-	b = append(b, h.marks)
-	if h.IsEmpty() {
-		return b
+// AddPoints is Add for a point at each step.
+func (h *Halves) AddPoints(points []Point) {
+	if h.spare == nil {
+		h.spare = new(Column)
 	}
-	if h.marks&hasCrowd != 0 {
-		b = AppendFloat(b, h.most)
+	h.spare.Reset(h.Steps())
+	h.spare.SetPoints(points[:h.Steps()])
+	h.Add(h.spare, 0)
+}
+
+// AddCrowds is AddPoints for an unseen series, which stands for so many at each step.
+func (h *Halves) AddCrowds(points []Point, most []float64) {
+	for step := range points[:h.Steps()] {
+		if points[step].Presence != Absent {
+			h.how.addCrowd(h.odd.at(step), Crowd{points[step], most[step]})
+		}
 	}
-	b = h.best.Append(h.tally.Append(b))
-	s := cmp.Or(h.spelled, &noneSpelled)
-	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.count)), uint64(len(s.crowds)))
-	b = codec.AppendSized(b, s.points)
-	for _, c := range s.crowds {
-		b = AppendFloat(c.Append(b), c.Most)
+}
+
+func (h *Halves) keepBest(f exact.Figures, lost bool) {
+	if lost {
+		h.best.beginLosses()
+	}
+	vector.Keep(h.best.values, f.Values, f.Values, h.how == "min")
+	if h.best.lost {
+		vector.Keep(h.best.least, f.Least, f.Values, h.how == "min")
+		vector.Keep(h.best.most, f.Most, f.Values, h.how == "min")
+	}
+}
+
+// Join adds other halves, and shares their memory.
+func (h *Halves) Join(o *Halves) {
+	h.totals.join(&o.totals)
+	h.sheets.join(&o.sheets)
+	if h.how.picks() {
+		h.keepBest(o.best.figures(0, o.Steps()), o.best.lost)
+	}
+	for step, other := range o.odd.each {
+		h.how.join(h.odd.at(step), other)
+	}
+}
+
+// Append appends the halves.
+func (h *Halves) Append(b []byte) []byte {
+	b = slices.Grow(b, h.sheets.size()+32*h.Steps())
+	b = h.totals.append(binary.AppendUvarint(b, uint64(h.Steps())), h.how.adds())
+	switch {
+	case h.how.picks() && h.best.lost:
+		b = appendFloats(appendFloats(appendFloats(append(b, 1), h.best.values), h.best.least), h.best.most)
+	case h.how.picks():
+		b = appendFloats(append(b, 0), h.best.values)
+	case h.how.Spells():
+		b = h.sheets.append(b)
+	}
+	var bytes []byte
+	for step, own := range h.odd.each {
+		bytes = own.append(bytes[:0])
+		b = codec.AppendSized(binary.AppendUvarint(b, uint64(step)), bytes)
 	}
 	return b
 }
 
-var noneSpelled spelled
-
-// Receive joins a half that [Half.Append] has written.
-func (a Aggregator) Receive(h *Half, r *codec.Reader) {
-	other := Half{marks: r.Byte()}
-	if other.IsEmpty() {
-		return
+func appendFloats(b []byte, values []float64) []byte {
+	for _, v := range values {
+		b = AppendFloat(b, v)
 	}
-	if other.marks&hasCrowd != 0 {
-		other.most = ReadFloat(r)
-	}
-	h.tally.Receive(r)
-	other.best = ReadPoint(r)
-	a.Join(h, &other)
-	count, crowds, points := r.Int(len(r.B)), r.Int(len(r.B)), r.Sized()
-	if count > 0 {
-		s := h.spell()
-		s.points, s.count = append(s.points, points...), s.count+count
-	}
-	for range crowds {
-		h.spell().crowds = append(h.spell().crowds, Crowd{ReadPoint(r), ReadFloat(r)})
-	}
+	return b
 }
 
-// Finish returns the aggregation of a half that is not empty, which it may change. Only a quantile takes the parameter.
-func (a Aggregator) Finish(h *Half, parameter Point) Point {
-	s := cmp.Or(h.spelled, &noneSpelled)
-	var points []Point
-	if s.count > 0 {
-		room := spelledRooms.Get().(*[]Point)
-		defer spelledRooms.Put(room)
-		*room = slices.Grow((*room)[:0], s.count+len(s.crowds))
-		points = (*room)[:s.count]
-		ReadPoints(&codec.Reader{B: s.points}, points)
+// Receive joins the halves that [Halves.Append] has written, and shares their bytes. If the aggregation spells, those may have
+// more steps, and count from some step on.
+func (h *Halves) Receive(data []byte, first int) error {
+	r := codec.Reader{B: data}
+	steps := r.Int(len(data))
+	if steps < first+h.Steps() || steps > h.Steps() && !h.how.Spells() {
+		return codec.ErrMalformed
 	}
-	switch a {
-	case "min", "max":
-		return h.best
-	case "count":
-		return h.tally.Finish("count")
-	case "group":
-		return h.tally.Finish("count").At(1)
-	case "sum":
-		return h.withSigns(h.tally.Finish("sum"))
-	case "avg":
-		return h.mean(points)
-	case "quantile":
-		return Aggregation(func(points []Point) Point { return Quantile(parameter, points) }).Among(string(a), points, s.crowds)
+	h.totals.receive(&r, steps, first, h.how.adds())
+	switch {
+	case h.how.picks():
+		h.receiveBest(&r)
+	case h.how.Spells():
+		h.sheets.receive(&r, steps, first)
 	}
-	return Aggregations[string(a)].Among(string(a), points, s.crowds)
-}
-
-var spelledRooms = sync.Pool{New: func() any { return new([]Point) }}
-
-func (h *Half) withSigns(sum Point) Point {
-	if h.marks&lowerIsNoMinusZero == 0 && sum.Lower == 0 {
-		sum.Lower = minusZero
-	}
-	if h.marks&upperIsNoMinusZero == 0 && sum.Upper == 0 {
-		sum.Upper = minusZero
-	}
-	return sum
-}
-
-// mean returns the mean of the tally and of some possible points. Unless there are crowds, its bounds take those in one by one.
-func (h *Half) mean(possible []Point) Point {
-	if len(possible) == 0 {
-		return h.withSigns(h.tally.Finish("avg"))
-	}
-	if h.marks&hasCrowd == 0 && h.tally.IsEmpty() {
-		return Aggregations["avg"](possible)
-	}
-	var certain Tally
-	certain.Join(&h.tally)
-	for _, p := range possible {
-		h.tally.Add(p)
-	}
-	all, tight := h.tally.Finish("avg"), certain.Finish("avg")
-	if h.marks&hasCrowd != 0 || tight.onlyNaN() {
-		return all
-	}
-	possible = slices.DeleteFunc(possible, Point.onlyNaN)
-	lowest := []func(Point) float64{func(p Point) float64 { return p.Lower }, func(p Point) float64 { return -p.Upper }}
-	if anyLost(possible) {
-		lowest = append(lowest, func(p Point) float64 { return p.widest().Lower }, func(p Point) float64 { return -p.widest().Upper })
-	}
-	for _, of := range lowest {
-		tight = Either(tight, leastMeanWith(&certain, possible, of))
-	}
-	tight.Missing, tight.MayBeNaN = all.Missing, all.MayBeNaN
-	return tight
-}
-
-// leastMeanWith returns the means of a tally with each of some points more, least first, for as long as those may lower it.
-func leastMeanWith(certain *Tally, possible []Point, lowest func(Point) float64) (means Point) {
-	slices.SortFunc(possible, func(a, b Point) int {
-		return cmp.Or(cmp.Compare(lowest(a), lowest(b)), cmp.Compare(a.Lower, b.Lower), cmp.Compare(a.Upper, b.Upper))
-	})
-	var t Tally
-	t.Join(certain)
-	mean := t.Finish("avg")
-	for _, p := range possible {
-		if !(lowest(p) <= math.Nextafter(lowest(mean), inf)) || lowest(mean) == -inf {
-			break
+	for len(r.B) > 0 {
+		step, own := r.Int(steps)-first, codec.Reader{B: r.Sized()}
+		if step >= 0 && step < h.Steps() {
+			h.how.receive(h.odd.at(step), &own)
 		}
-		p.Presence = Certain
-		t.Add(p)
-		mean = t.Finish("avg")
-		means = Either(means, mean)
+		if own.Err() != nil {
+			r.Fail()
+		}
 	}
-	return means
+	return r.Err()
+}
+
+func (h *Halves) receiveBest(r *codec.Reader) {
+	lost := r.Byte() != 0
+	h.usual.values = buffers.Sized(h.usual.values, ColumnFloats*h.Steps())
+	other := ColumnIn(h.usual.values)
+	other.lost = lost
+	for i := range h.usual.values[:h.Steps()*(1+2*int(oneIf(lost)))] {
+		h.usual.values[i] = ReadFloat(r)
+	}
+	h.keepBest(other.figures(0, h.Steps()), lost)
+}
+
+// IsEmpty tells whether a step has no point.
+func (h *Halves) IsEmpty(step int) bool { return h.totals.counts[step] == 0 && h.odd.find(step) == nil }
+
+// Most returns how many series the crowds of a step stand for.
+func (h *Halves) Most(step int) float64 {
+	own := h.odd.find(step)
+	if own == nil {
+		return 0
+	}
+	return own.most
+}
+
+// Finish sets a point to the aggregation of a step that is not empty, which it may change. Only a quantile takes the parameter.
+func (h *Halves) Finish(p *Point, step int, parameter *Point) {
+	odd, hasUsual := h.odd.find(step), h.totals.counts[step] > 0
+	switch {
+	case h.how.Spells():
+		h.sheets.gather(&h.usual, step, int(h.totals.counts[step]))
+		*p = h.finishSpelled(odd, *parameter)
+		return
+	case !hasUsual:
+	case h.how.picks():
+		h.best.Get(step, p)
+		if odd != nil {
+			h.how.add(odd, p)
+		}
+	case odd != nil:
+		h.totals.addTo(&odd.tally, step)
+		odd.marks |= hasPoint | lowerIsNoMinusZero | upperIsNoMinusZero
+	case h.how == "group":
+		p.setUsual(1, 0, 0)
+	default:
+		h.totals.finish(p, string(h.how), step)
+	}
+	if odd != nil {
+		h.points = odd.spelledPoints(h.points)
+		*p = h.how.finish(odd, h.points)
+	}
+}
+
+// finishSpelled takes the usual points in hand, and those of a half, which may be nil.
+func (h *Halves) finishSpelled(odd *half, parameter Point) Point {
+	var crowds []Crowd
+	usual, points := &h.usual, h.points[:0]
+	if odd != nil && odd.spelled != nil {
+		points, crowds = odd.spelledPoints(points), odd.spelled.crowds
+	}
+	reduce := Aggregations[string(h.how)]
+	if h.how == "quantile" {
+		reduce = func(points []Point) Point { return quantileBeside(parameter, points, usual) }
+	}
+	switch {
+	case len(usual.values) == 0:
+	case areTooMany(crowds):
+		points, usual.values = append(points, usual.hull()), usual.values[:0]
+	case h.how == "quantile":
+	case odd == nil:
+		spread, isDone := usual.spread(h.how == "stdvar")
+		if isDone {
+			return spread
+		}
+		fallthrough
+	default:
+		points = usual.appendAll(points)
+	}
+	h.points = points
+	return reduce.Among(string(h.how), points, crowds)
 }

@@ -56,7 +56,7 @@ func (w wide) over(divisor uint64) (_ float64, isExact bool) {
 
 // slideSpread is stdvar_over_time, or else stddev_over_time.
 func slideSpread(squared bool) slider {
-	return func(s *Sweep, values []float64, points []Point) {
+	return func(s *Sweep, values []float64, points *Column) {
 		places, _, hasDigits := s.setDigits(values)
 		if !hasDigits || places > mostSlidPlaces {
 			s.leaveAll()
@@ -93,9 +93,9 @@ func slideSpread(squared bool) slider {
 			}
 			switch {
 			case isExact && isRound(v):
-				points[c.step].Set(v, 0)
+				points.PutExactly(int(c.step), v)
 			case deviation < float64(0.999*half)-math.Abs(values[c.first])*fewRoundings:
-				points[c.step] = Exactly(v).approximate()
+				points.Put(int(c.step), new(Exactly(v).approximate()))
 			default: // an answer with doubts may have been bounded by half the range, which a Caller does not pass
 				s.leave(c)
 			}
@@ -120,7 +120,7 @@ func (l *lineSums) add(sign, origin int64, times, digits []int64) {
 }
 
 // slidePrediction is predict_linear.
-func (s *Sweep) slidePrediction(values []float64, points []Point) {
+func (s *Sweep) slidePrediction(values []float64, points *Column) {
 	places, _, hasDigits := s.setDigits(values)
 	if !hasDigits {
 		s.leaveAll()
@@ -142,7 +142,7 @@ func (s *Sweep) slidePrediction(values []float64, points []Point) {
 		case !ok || !(ahead >= 0 && ahead < 0x1p60) || n > (1<<63-1)/s.greatestDigits || n > 1<<20 || end-origin >= 1<<42:
 			s.leave(c) // the parts of the way might cancel, or the sums overflow
 		case changes[c.last] == changes[c.first]:
-			points[c.step].Set(values[c.first], 0)
+			points.PutExactly(int(c.step), values[c.first])
 		default:
 			covariance, _ := l.xy.times(n).plus(wideProduct(-l.x, l.y)).over(power)
 			spread, _ := l.xx.times(n).plus(wideProduct(-l.x, l.x)).over(1)
@@ -150,7 +150,7 @@ func (s *Sweep) slidePrediction(values []float64, points []Point) {
 			way := float64((end-origin)*n-l.x)/float64(n) + float64(1000*ahead) // from the mean time, in milliseconds
 			mean, rise := total/float64(n), float64(covariance/spread*way)
 			lost := (math.Abs(mean) + math.Abs(rise)) * 2 * fewRoundings
-			points[c.step] = Exactly(mean+rise).losing(lost, lost)
+			points.Put(int(c.step), new(Exactly(mean+rise).losing(lost, lost)))
 		}
 	}
 }

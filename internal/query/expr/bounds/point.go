@@ -172,6 +172,16 @@ func (p *Point) includeValue(v float64) {
 	}
 }
 
+// HasPoint tells whether any of some points is not absent.
+func HasPoint(points []Point) bool {
+	for i := range points {
+		if points[i].Presence != Absent {
+			return true
+		}
+	}
+	return false
+}
+
 // hull returns a point that may be any of some.
 func hull(points []Point) (all Point) {
 	for i := range points {

@@ -5,13 +5,22 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 // Quantile is PromQL's, which interpolates between neighbours and sorts NaN first.
 func Quantile(share Point, points []Point) Point {
+	return quantileBeside(share, points, &noUsualPoints)
+}
+
+var noUsualPoints usualPoints
+
+// quantileBeside is Quantile for some usual points more.
+func quantileBeside(share Point, points []Point, usual *usualPoints) Point {
 	r := rankings.Get().(*ranking)
 	defer rankings.Put(r)
-	r.setPoints(share, points)
+	r.setBeside(share, points, usual)
 	return r.interpolated(r.quantile())
 }
 
@@ -33,9 +42,16 @@ func (p *Point) isNumber() bool {
 }
 
 // setPoints takes points, of which any may be absent.
-func (r *ranking) setPoints(share Point, points []Point) {
+func (r *ranking) setPoints(share Point, points []Point) { r.setBeside(share, points, &noUsualPoints) }
+
+// setBeside takes some usual points too.
+func (r *ranking) setBeside(share Point, points []Point, usual *usualPoints) {
 	r.share, r.points, r.below, r.above, r.missing = share, r.points[:0], 0, 0, 0
-	values, loss, hasMinusZero := r.values[:0], 0.0, false
+	values, loss, hasMinusZero := append(r.values[:0], usual.values...), 0.0, false
+	if usual.reach > 0 && len(values) > 0 {
+		least, greatest := vector.Extremes(values)
+		loss = usual.loss(max(-least, greatest))
+	}
 	for i := range points {
 		p := &points[i]
 		switch {
@@ -58,6 +74,13 @@ func (r *ranking) setPoints(share Point, points []Point) {
 	if len(values) > 0 {
 		first, end := r.sortMiddle(len(r.points))
 		from, to = values[first]-4*loss, values[end-1]+4*loss
+	}
+	for i, v := range usual.values {
+		isBelow, isAbove := oneIf(v < from), oneIf(v > to)
+		r.below, r.above = r.below+int(isBelow), r.above+int(isAbove)
+		if isBelow|isAbove == 0 {
+			r.points = append(r.points, usual.at(i))
+		}
 	}
 	for i := range points {
 		switch p := &points[i]; {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
@@ -12,7 +13,7 @@ import (
 // many windows it lies in. Each gives a window a point that depends on that window's samples alone.
 
 // slider sets the point of each of a sweep's cuts, or leaves the cut to a [Caller]. The values are finite, and none is −0.
-type slider func(s *Sweep, values []float64, points []Point)
+type slider func(s *Sweep, values []float64, points *Column)
 
 func (s *Sweep) leave(c *cut) { s.left = append(s.left, c.step) }
 
@@ -23,14 +24,7 @@ func (s *Sweep) leaveAll() {
 }
 
 // areOrdinary tells whether all values are finite, and none is −0.
-func areOrdinary(values []float64) bool {
-	for _, v := range values {
-		if v-v != 0 || math.Float64bits(v) == 1<<63 {
-			return false
-		}
-	}
-	return true
-}
+func areOrdinary(values []float64) bool { return vector.FirstUnusual(values) == len(values) }
 
 // parameterOf returns a cut's parameter, and whether that is one complete number.
 func (s *Sweep) parameterOf(c *cut) (v float64, ok bool) {
@@ -43,10 +37,10 @@ func (s *Sweep) parameterOf(c *cut) (v float64, ok bool) {
 
 // picking is for a function that needs only a window's ends.
 func picking(of func(s *Sweep, c *cut, values []float64) float64) slider {
-	return func(s *Sweep, values []float64, points []Point) {
+	return func(s *Sweep, values []float64, points *Column) {
 		for i := range s.cuts {
 			c := &s.cuts[i]
-			points[c.step].Set(of(s, c, values), 0)
+			points.values[c.step] = of(s, c, values)
 		}
 	}
 }
@@ -61,11 +55,11 @@ var (
 
 // countSteps counts the steps down between neighbours, and perhaps those up.
 func countSteps(upToo bool) slider {
-	return func(s *Sweep, values []float64, points []Point) {
+	return func(s *Sweep, values []float64, points *Column) {
 		upTo := s.stepsUpTo(values, upToo)
 		for i := range s.cuts {
 			c := &s.cuts[i]
-			points[c.step].Set(float64(upTo[c.last]-upTo[c.first]), 0)
+			points.values[c.step] = float64(upTo[c.last] - upTo[c.first])
 		}
 	}
 }
@@ -112,11 +106,11 @@ func (p *peak) of(c *cut, values []float64) float64 {
 }
 
 func slidePeak(sign float64) slider {
-	return func(s *Sweep, values []float64, points []Point) {
+	return func(s *Sweep, values []float64, points *Column) {
 		s.peaks[0].begin(sign, len(values))
 		for i := range s.cuts {
 			c := &s.cuts[i]
-			points[c.step].Set(s.peaks[0].of(c, values), 0)
+			points.values[c.step] = s.peaks[0].of(c, values)
 		}
 	}
 }
@@ -136,7 +130,7 @@ func (m *moved) to(c *cut) (afresh bool) {
 
 // slideSum is sum_over_time, or else avg_over_time.
 func slideSum(mean bool) slider {
-	return func(s *Sweep, values []float64, points []Point) {
+	return func(s *Sweep, values []float64, points *Column) {
 		places, _, hasDigits := s.setDigits(values)
 		if !hasDigits {
 			s.slideLongSum(mean, values, points)
@@ -147,6 +141,7 @@ func slideSum(mean bool) slider {
 			total += d
 			s.digits[i] = total
 		}
+		divisors := s.newDivisors(points.Len())
 		for i := range s.cuts {
 			c, n := &s.cuts[i], int64(1)
 			if mean {
@@ -160,16 +155,29 @@ func slideSum(mean bool) slider {
 			case c.samples() > (1<<63-1)/s.greatestDigits:
 				s.leave(c)
 			case max(sum, -sum) < 1<<51 && n <= 1<<53/power:
-				points[c.step].setNear(exact.WholeQuotient(sum, n*power))
+				points.values[c.step], divisors[c.step] = float64(sum), float64(n*power)
 			default:
-				points[c.step].setNear(exact.Decimal(sum, places).Figure(n))
+				v, side := exact.Decimal(sum, places).Figure(n)
+				s.large = append(s.large, largeSum{int(c.step), v, side})
 			}
 		}
+		s.divide(points)
+		for _, sum := range s.large {
+			points.putNear(sum.step, sum.value, sum.side)
+		}
+		s.large = s.large[:0]
 	}
 }
 
+// largeSum is the result of a window that is no quotient of two whole floats.
+type largeSum struct {
+	step  int
+	value float64
+	side  exact.Side
+}
+
 // slideLongSum is for values that are not all short decimals.
-func (s *Sweep) slideLongSum(mean bool, values []float64, points []Point) {
+func (s *Sweep) slideLongSum(mean bool, values []float64, points *Column) {
 	var total exact.Sum
 	var m moved
 	for i := range s.cuts {
@@ -183,7 +191,7 @@ func (s *Sweep) slideLongSum(mean bool, values []float64, points []Point) {
 		total = total.Add(exact.Total(values[m.newFrom:m.newTo])).Add(exact.Total(values[m.goneFrom:m.goneTo]).Neg())
 		v, side := total.Figure(n)
 		if finite(v) && v != 0 { // a Caller knows the sign of what underflows
-			points[c.step].setNear(v, side)
+			points.putNear(int(c.step), v, side)
 		} else {
 			s.leave(c)
 		}
@@ -191,7 +199,7 @@ func (s *Sweep) slideLongSum(mean bool, values []float64, points []Point) {
 }
 
 // slideQuantile keeps the window sorted, unless it is quicker to pick the ranks out of each.
-func (s *Sweep) slideQuantile(values []float64, points []Point) {
+func (s *Sweep) slideQuantile(values []float64, points *Column) {
 	keepsSorted := s.sortedCost() < s.pickingCost()
 	var m moved
 	var place quantilePlace
@@ -209,7 +217,7 @@ func (s *Sweep) slideQuantile(values []float64, points []Point) {
 			s.terms = exchange(s.terms, values[m.goneFrom:m.goneTo], values[m.newFrom:m.newTo])
 		}
 		if ok && share >= 0 && share <= 1 {
-			points[c.step] = place.in(s.terms, share)
+			points.Put(int(c.step), new(place.in(s.terms, share)))
 		} else {
 			s.leave(c)
 		}

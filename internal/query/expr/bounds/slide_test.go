@@ -48,12 +48,12 @@ func TestSlidingGivesWhatEachWindowGivesAlone(t *testing.T) {
 		random, caller, slid := rand.New(rand.NewPCG(1, 2)), NewCaller(), 0
 		var sweep Sweep
 		for range 200 {
-			grid, points := drawGrid(random), make([]Point, 40)
+			grid := drawGrid(random)
 			times, values := drawGauge(random)
 			sweep.Parameter = slices.Repeat([]Point{Exactly([]float64{0, 0.3, 0.5, 0.95, 1, 1.0 / 3}[random.IntN(6)])}, 40)
 			sweep.Parameter[random.IntN(40)] = []Point{Exactly(-1), Exactly(nan), Exactly(0.1), over(Exactly(1), Exactly(7))}[random.IntN(4)]
 			sweep.SetTimes(f, grid, 0, grid.Buckets, times, nil)
-			left := sweep.Apply(values, points, nil)
+			points, left := swept(&sweep, values)
 			for step, got := range points {
 				if slices.Contains(left, int32(step)) {
 					continue
@@ -142,10 +142,10 @@ func BenchmarkWindows(b *testing.B) {
 	for _, name := range slices.Sorted(maps.Keys(windowFunctions)) {
 		b.Run(name, func(b *testing.B) {
 			f, _ := WindowFunctionNamed(name)
-			sweep, points := Sweep{Parameter: slices.Repeat([]Point{Exactly(0.95)}, 720)}, make([]Point, 720)
+			sweep, points := Sweep{Parameter: slices.Repeat([]Point{Exactly(0.95)}, 720)}, new(Column)
 			sweep.SetTimes(f, grid, 0, grid.Buckets, times, nil)
 			for b.Loop() {
-				clear(points)
+				points.Reset(720)
 				sweep.Apply(values, points, nil)
 			}
 		})
@@ -163,10 +163,11 @@ func TestSlidingThroughRoundedPointsGivesWhatEachWindowGivesAlone(t *testing.T) 
 				times[i], inner[i] = int64(i+1)*1000, preparations[round%3](Exactly(float64(1+random.IntN(40))/10), [2]float64{0.01})
 			}
 			length := 1 + random.IntN(20)
-			grid, points := &model.Grid{Span: model.Span{From: 1, To: model.Forever}, Step: 2000, Width: 1000 * int64(length), Buckets: 20}, make([]Point, 20)
+			grid, points := &model.Grid{Span: model.Span{From: 1, To: model.Forever}, Step: 2000, Width: 1000 * int64(length), Buckets: 20}, new(Column)
+			points.Reset(20)
 			sweep.SetTimes(f, grid, 0, grid.Buckets, times, nil)
 			left := sweep.ApplyToPoints(func(i int) *Point { return &inner[i] }, points)
-			for step, got := range points {
+			for step, got := range spreadOut(points) {
 				want := caller.Call(f, subquery(inner[2*step:][:length]), Exactly(0))
 				if slices.Contains(left, int32(step)) {
 					continue

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
@@ -31,12 +32,8 @@ func variance(points []Point) Point {
 	slices.SortFunc(s.others, func(a, b Point) int { return cmp.Or(cmp.Compare(a.Lower, b.Lower), cmp.Compare(a.Upper, b.Upper)) })
 	if s.count = float64(len(values)); slices.ContainsFunc(values, func(v float64) bool { return !finite(v) }) {
 		s.squares = nan
-	} else if s.count > 0 { // both sums are exact, so the error does not grow with the count
-		s.mean, _ = exact.Total(values).Over(int64(len(values)))
-		for i, v := range values {
-			values[i] = (v - s.mean) * (v - s.mean)
-		}
-		s.squares = exact.Total(values).Float()
+	} else if s.count > 0 {
+		s.mean, s.squares = scatterOf(values)
 	}
 	all, n := hull(points), float64(len(points))
 	if len(s.others) == 0 || s.squares != s.squares {
@@ -51,6 +48,29 @@ func variance(points []Point) Point {
 		upper = half * half
 	}
 	return all.within(lower, max(lower, upper), all.MayBeNaN || all.isInfinite())
+}
+
+// scatterOf returns the mean of some finite values, and the sum of the squares about that. Neither depends on their order, and the
+// errors hardly grow with their number.
+func scatterOf(values []float64) (mean, squares float64) {
+	mean, _ = exact.Total(values).Over(int64(len(values)))
+	least, greatest := vector.Extremes(values)
+	largest := max((least-mean)*(least-mean), (greatest-mean)*(greatest-mean))
+	if !finite(largest) {
+		return mean, inf
+	}
+	// Each square becomes two whole numbers of 36 bits.
+	const word = 0x1p36
+	_, exponent := math.Frexp(largest)
+	exponent = max(exponent, -960)
+	scale := math.Ldexp(word, -exponent)
+	var high, low int64
+	for _, v := range values {
+		square := float64(float64((v-mean)*(v-mean)) * scale)
+		whole := int64(square)
+		high, low = high+whole, low+int64((square-float64(whole))*word)
+	}
+	return mean, math.Ldexp(float64(high)+float64(low)/word, exponent-36)
 }
 
 // scatter is so many exact points, with the squares about their mean, and some others.
@@ -127,18 +147,52 @@ func carrySpread(squared bool) carrier {
 		if isRound && doubts == 0 && (!finite(r.Lower) || isSpreadOf(points, r.Lower, squared)) {
 			return r
 		}
-		wide, root := Aggregation(deviation).ofWidest(points), math.Sqrt(float64(len(points)))
-		room := func(bound float64) float64 {
-			const underflow = 0x1p-530 // the root of what the squares can lose by that
-			return (float64((size+float64(root*bound))*root*fewRoundings) + underflow) * answersLeft(r.Missing, doubts)
-		}
-		wide = wide.losingAboveZero(room(wide.Lower), room(wide.Upper)).widest()
-		wide.Upper = min(wide.Upper, over(minus(Exactly(all.Upper), Exactly(all.Lower)), Exactly(2)).widest().Upper)
-		if squared {
-			wide = times(wide, wide)
-		}
-		return r.confinedTo(wide)
+		return r.spreadWithin(Aggregation(deviation).ofWidest(points), all, size, len(points), doubts, squared)
 	}
+}
+
+// spreadRoom returns what the arithmetic may take from a bound of the deviation of so many points, of which the least has some size.
+func spreadRoom(bound, size float64, count int) float64 {
+	const underflow = 0x1p-530 // the root of what the squares can lose by that
+	root := math.Sqrt(float64(count))
+	return float64((size+float64(root*bound))*root*fewRoundings) + underflow
+}
+
+// spreadWithin gives a variance or a deviation its losses, given the deviation and the hull of its points at their widest.
+func (p Point) spreadWithin(wide, all Point, size float64, count, doubts int, squared bool) Point {
+	left := answersLeft(p.Missing, doubts)
+	wide = wide.losingAboveZero(spreadRoom(wide.Lower, size, count)*left, spreadRoom(wide.Upper, size, count)*left).widest()
+	wide.Upper = min(wide.Upper, over(minus(Exactly(all.Upper), Exactly(all.Lower)), Exactly(2)).widest().Upper)
+	if squared {
+		wide = times(wide, wide)
+	}
+	return p.confinedTo(wide)
+}
+
+// spread is the variance, or else the deviation, of at least one point. It leaves a result that may be exact, and points whose
+// losses the room for its arithmetic does not cover.
+func (u *usualPoints) spread(squared bool) (_ Point, isDone bool) {
+	all, n := u.hull(), len(u.values)
+	if all.isPlain() {
+		return Exactly(0), true
+	}
+	_, squares := scatterOf(u.values)
+	r, deviation := Exactly(squares/float64(n)), math.Sqrt(squares/float64(n))
+	if !squared {
+		r = Exactly(deviation)
+	}
+	size := inf
+	for _, v := range u.values {
+		if math.Abs(v) < size {
+			size = math.Abs(v)
+		}
+	}
+	// With four points or more, the arithmetic needs under half of its room.
+	isCovered := u.reach == 0 || n >= 4 && u.loss(all.magnitude())/2 <= spreadRoom(deviation, size, n)/2
+	if !isCovered || r.isRound() && all.magnitude() < 0x1p23 && u.reach == 0 {
+		return r, false
+	}
+	return r.spreadWithin(Exactly(deviation), all.widest(), size, n, 0, squared), true
 }
 
 // isSpreadOf tells whether a figure is just the variance, or else the deviation, of some known points.

@@ -31,9 +31,12 @@ type Sweep struct {
 	terms          []float64
 	// columns has the values of a subquery's points and their widest bounds, and widest the results for one of those.
 	columns [3][]float64
-	widest  []Point
-	peaks   [2]peak
-	groups  []gathered
+	widest  [2]Column
+	// divisors has those of the steps whose points are quotients, and large the points that are not.
+	divisors Column
+	large    []largeSum
+	peaks    [2]peak
+	groups   []gathered
 	// hasOdd tells that some cut has no fraction.
 	hasOdd bool
 }
@@ -129,7 +132,7 @@ func (c *cut) setFactor(f *WindowFunction, in spacing) {
 // Apply gives the function of a series' windows to its points, which must be absent. If those are nil, it adds a function that
 // [WindowFunction.AddsUp] to tallies, by the next Flush. It skips the windows that give nothing, and returns in order the steps
 // that it leaves to a [Caller], such as those with a sample that is not finite. What a tally gets depends on the window's own samples alone.
-func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left []int32) {
+func (s *Sweep) Apply(values []float64, points *Column, tallies *Tallies) (left []int32) {
 	s.left = append(s.left[:0], s.doubted...)
 	switch {
 	case len(s.cuts) == 0:
@@ -147,7 +150,7 @@ func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left [
 }
 
 // ApplyToPoints is Apply for the exact points of a subquery, one at each time. They may have lost something.
-func (s *Sweep) ApplyToPoints(at func(i int) *Point, points []Point) (left []int32) {
+func (s *Sweep) ApplyToPoints(at func(i int) *Point, points *Column) (left []int32) {
 	values, least, most, lost := s.columns[0][:0], s.columns[1][:0], s.columns[2][:0], false
 	for i := range s.times {
 		p := at(i)
@@ -166,22 +169,20 @@ func (s *Sweep) ApplyToPoints(at func(i int) *Point, points []Point) (left []int
 		return s.Apply(values, points, nil)
 	}
 	s.Apply(values, points, nil)
-	n := len(points)
-	s.widest = buffers.Sized(s.widest, 2*n)
-	clear(s.widest)
-	s.function.slide(s, least, s.widest[:n])
-	s.function.slide(s, most, s.widest[n:])
+	for i, bounds := range [...][]float64{least, most} {
+		s.widest[i].Reset(points.Len())
+		s.function.slide(s, bounds, &s.widest[i])
+	}
 	for _, c := range s.cuts {
-		lower, _ := s.widest[c.step].widestBounds()
-		_, upper := s.widest[n+int(c.step)].widestBounds()
-		points[c.step] = points[c.step].between(lower, upper)
+		step := int(c.step)
+		points.Put(step, new(points.At(step).between(s.widest[0].At(step).widest().Lower, s.widest[1].At(step).widest().Upper)))
 	}
 	slices.Sort(s.left)
 	return slices.Compact(s.left)
 }
 
 // applyChanges is for the functions that add up.
-func (s *Sweep) applyChanges(values []float64, points []Point, tallies []Tally) {
+func (s *Sweep) applyChanges(values []float64, points *Column, tallies *Tallies) {
 	if s.function.name == "deriv" {
 		s.applySlopes(values, points, tallies)
 		return
@@ -200,15 +201,31 @@ func (s *Sweep) applyChanges(values []float64, points []Point, tallies []Tally) 
 		return
 	}
 	power := int64(exact.Power(places))
-	mostOver := 1 << 53 / power
+	mostOver, divisors, digits := 1<<53/power, s.newDivisors(points.Len()), s.digits
 	for i := range s.cuts {
 		c := &s.cuts[i]
-		if change := risen[c.last] - risen[c.first]; max(change, -change) > c.most || c.over > mostOver || s.isOdd(c, s.digits[c.first], change, places) {
+		change := risen[c.last] - risen[c.first]
+		if max(change, -change) > c.most || c.over > mostOver || digits[c.first] < 2*change && s.isOdd(c, digits[c.first], change, places) {
 			s.left = append(s.left, c.step)
 		} else {
-			points[c.step].setNear(exact.WholeQuotient(change*c.times, c.over*power))
+			points.values[c.step], divisors[c.step] = float64(change*c.times), float64(c.over*power)
 		}
 	}
+	s.divide(points)
+}
+
+// newDivisors returns the memory for the divisor of each step.
+func (s *Sweep) newDivisors(steps int) []float64 {
+	s.divisors.Reset(steps)
+	return s.divisors.values
+}
+
+// divide divides the points, which are whole numbers, by the sweep's divisors.
+func (s *Sweep) divide(points *Column) {
+	points.Combine(&s.divisors, exact.Dividing.Each, func(a, b Point, _ int) (p Point) {
+		p.setNear(exact.WholeQuotient(int64(a.Lower), int64(b.Lower)))
+		return p
+	})
 }
 
 // setDigits is [exact.AllDigits]. The first few values mostly show the places of all.
@@ -226,9 +243,9 @@ func (s *Sweep) setDigits(values []float64) (places int, falls, ok bool) {
 
 // applyApart is for a series that has digits only in some windows. A point is the same from a [Caller], but a term is not,
 // since that would be rounded.
-func (s *Sweep) applyApart(values []float64, tallies []Tally) {
+func (s *Sweep) applyApart(values []float64, tallies *Tallies) {
 	for i := range s.cuts {
-		if c := &s.cuts[i]; tallies == nil || !s.addWindow(&tallies[c.step], c, values[c.first:c.last+1]) {
+		if c := &s.cuts[i]; tallies == nil || !s.addWindow(tallies.At(int(c.step)), c, values[c.first:c.last+1]) {
 			s.left = append(s.left, c.step)
 		}
 	}
@@ -261,7 +278,7 @@ func (s *Sweep) addWindow(t *Tally, c *cut, values []float64) (added bool) {
 
 // gathered has, for each cut, the sum of the changes of some series. Those share their times, so only the sum is divided.
 type gathered struct {
-	tallies []Tally
+	tallies *Tallies
 	places  int
 	series  int32
 	changes []int64
@@ -270,7 +287,7 @@ type gathered struct {
 // A sweep gathers for so many groups at a time, and so many changes cannot overflow.
 const mostGroups, mostGathered = 16, 256
 
-func (s *Sweep) gather(risen []int64, places int, tallies []Tally) {
+func (s *Sweep) gather(risen []int64, places int, tallies *Tallies) {
 	g := s.gatheredFor(tallies, places)
 	g.series++
 	cuts, digits := s.cuts, s.digits
@@ -285,14 +302,14 @@ func (s *Sweep) gather(risen []int64, places int, tallies []Tally) {
 		c := &cuts[i]
 		if change := risen[c.last] - risen[c.first]; (c.most < 0 || digits[c.first] < 2*change) && s.isOdd(c, digits[c.first], change, places) {
 			s.left, changes[i] = append(s.left, c.step), changes[i]-change
-			tallies[c.step].count-- // which Flush makes up for
+			tallies.At(int(c.step)).count-- // which Flush makes up for
 		}
 	}
 }
 
-func (s *Sweep) gatheredFor(tallies []Tally, places int) *gathered {
+func (s *Sweep) gatheredFor(tallies *Tallies, places int) *gathered {
 	for i := range s.groups {
-		if g := &s.groups[i]; &g.tallies[0] == &tallies[0] && g.places == places && g.series < mostGathered {
+		if g := &s.groups[i]; g.tallies == tallies && g.places == places && g.series < mostGathered {
 			return g
 		}
 	}
@@ -311,7 +328,7 @@ func (s *Sweep) Flush() {
 	for k := range s.groups {
 		g := &s.groups[k]
 		for i, change := range g.changes {
-			g.tallies[s.cuts[i].step].addChanges(&s.cuts[i], g.series, change, g.places)
+			g.tallies.At(int(s.cuts[i].step)).addChanges(&s.cuts[i], g.series, change, g.places)
 		}
 		g.tallies = nil
 	}
@@ -393,7 +410,7 @@ func (s *Sweep) isOdd(c *cut, start, change int64, places int) bool {
 	return in.beganAtZero(float64(start)/exact.Power(places), float64(change)/exact.Power(places))
 }
 
-func (s *Sweep) applySlopes(values []float64, points []Point, tallies []Tally) {
+func (s *Sweep) applySlopes(values []float64, points *Column, tallies *Tallies) {
 	for i := range s.cuts {
 		c := &s.cuts[i]
 		line := fit(new(gist.OfLine(s.times[c.first:c.last+1], values[c.first:c.last+1])))
@@ -401,9 +418,9 @@ func (s *Sweep) applySlopes(values []float64, points []Point, tallies []Tally) {
 		case !finite(line.lost):
 			s.left = append(s.left, c.step)
 		case points != nil:
-			points[c.step] = line.point()
+			points.Put(int(c.step), new(line.point()))
 		default:
-			tallies[c.step].addSlope(line.slope, line.lost)
+			tallies.At(int(c.step)).addSlope(line.slope, line.lost)
 		}
 	}
 }

@@ -35,13 +35,12 @@ func TestASweepGivesWhatACallerDoesAndItsTalliesHoldTheirSum(t *testing.T) {
 		f, _ := WindowFunctionNamed([]string{"rate", "increase", "delta", "irate", "idelta", "deriv"}[round%6])
 		grid := model.Grid{Span: model.Span{From: -30_000, To: 1e6}, Step: 17_000, Width: []int64{25_500, 60_000, 110_000}[random.IntN(3)], Buckets: 40}
 		var sweep Sweep
-		tallies, columns := make([]Tally, grid.Buckets), make([][]Point, grid.Buckets)
+		tallies, columns := NewTallies(grid.Buckets), make([][]Point, grid.Buckets)
 		for range 3 {
 			times, values := drawSeries(random)
-			points := make([]Point, grid.Buckets)
 			sweep.SetTimes(f, &grid, 0, grid.Buckets, times, nil)
 			untallied := slices.Clone(sweep.Apply(values, nil, tallies))
-			left := sweep.Apply(values, points, nil)
+			points, left := swept(&sweep, values)
 			if sweep.terms != nil {
 				t.Fatalf("%s does not take %v as a whole", f.name, values)
 			}
@@ -62,9 +61,17 @@ func TestASweepGivesWhatACallerDoesAndItsTalliesHoldTheirSum(t *testing.T) {
 		}
 		sweep.Flush()
 		for step, column := range columns {
-			checkTally(t, &tallies[step], column)
+			checkTally(t, tallies.At(step), column)
 		}
 	}
+}
+
+// swept returns the points that a sweep gives, and the steps that it leaves.
+func swept(sweep *Sweep, values []float64) ([]Point, []int32) {
+	var column Column
+	column.Reset(sweep.grid.Buckets)
+	left := sweep.Apply(values, &column, nil)
+	return spreadOut(&column), left
 }
 
 func windowOf(span model.Span, times []int64, values []float64) *Window {
@@ -124,7 +131,7 @@ func TestASweptSumIsCalledExactOnlyIfItIs(t *testing.T) {
 	for round := range 3000 {
 		f, _ := WindowFunctionNamed([]string{"irate", "deriv"}[round%2])
 		var sweep Sweep
-		tallies, truth := make([]Tally, 1), new(big.Rat)
+		tallies, truth := NewTallies(1), new(big.Rat)
 		for range 1 + random.IntN(3) {
 			apart, change := 1+random.Int64N(7), float64(random.IntN(9))/[]float64{1, 10, 1e14}[random.IntN(3)]
 			sweep.SetTimes(f, &grid, 0, 1, []int64{0, 1000 * apart}, nil)
@@ -132,7 +139,7 @@ func TestASweptSumIsCalledExactOnlyIfItIs(t *testing.T) {
 			truth.Add(truth, new(big.Rat).Quo(countsAs(change), big.NewRat(apart, 1)))
 		}
 		sweep.Flush()
-		if !holds(t, &tallies[0], truth).HasLost() {
+		if !holds(t, tallies.At(0), truth).HasLost() {
 			exactSums++
 		}
 	}

@@ -35,8 +35,8 @@ type terms struct {
 	count              float64
 }
 
-// Tallies tells whether a [Tally] can give the aggregation of some name.
-func Tallies(name string) bool { return name == "sum" || name == "count" || name == "avg" }
+// IsTallied tells whether a [Tally] can give the aggregation of some name.
+func IsTallied(name string) bool { return name == "sum" || name == "count" || name == "avg" }
 
 // IsEmpty tells whether it has no point.
 func (t *Tally) IsEmpty() bool { return t.count == 0 && t.rest == nil }

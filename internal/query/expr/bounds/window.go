@@ -141,7 +141,7 @@ type Caller struct {
 	doubtful  doubtful
 	sweep     Sweep
 	ranking   ranking
-	result    [1]Point
+	result    Column
 }
 
 // NewCaller returns a Caller.
@@ -193,13 +193,15 @@ func (c *Caller) slide(f WindowFunction, w *Window, parameter Point) (_ Point, d
 	}
 	missing, s := w.Missing+parameter.Missing, &c.sweep
 	c.setColumns(w)
-	c.result[0], parameter.Missing = Point{}, 0
+	c.result.Reset(1)
+	parameter.Missing = 0
 	s.Parameter = append(s.Parameter[:0], parameter)
 	length := w.To - w.From
 	s.SetTimes(f, &model.Grid{Span: model.Span{From: w.From + 1, To: w.To + 1}, Step: length, Width: length, Buckets: 1}, 0, 1, c.times, nil)
-	done = len(s.Apply(c.values, c.result[:], nil)) == 0 && c.result[0].Presence != Absent
-	c.result[0].Missing = missing
-	return c.result[0], done
+	done = len(s.Apply(c.values, &c.result, nil)) == 0 && !c.result.IsAbsent(0)
+	r := c.result.At(0)
+	r.Missing = missing
+	return r, done
 }
 
 // setColumns sets the caller's times and values to a window's exact samples.

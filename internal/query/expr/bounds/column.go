@@ -1,0 +1,354 @@
+package bounds
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// Column has a point for each step of a series, in a form that the processor's vectors can work on.
+//
+// A usual point is just its value. It is certain and complete, and its value is finite, is not −0, and has lost less than half of
+// itself. Only the other points, which are odd, are kept whole. See journal/columns-of-floats.md.
+type Column struct {
+	// values has NaN where the point is not usual: absentBits, or those plus one more than the point's index among the odd.
+	values []float64
+	// least and most have the widest bounds of the usual points, if lost is set.
+	least, most []float64
+	lost        bool
+	odd         []oddPoint
+}
+
+type oddPoint struct {
+	Point
+	step int
+}
+
+const absentBits = 0x7ff8 << 48
+
+var absent = math.Float64frombits(absentBits)
+
+// ColumnFloats is how many floats a column needs for each step.
+const ColumnFloats = 3
+
+// ColumnIn returns a column in some memory. Each of its points must be set before it is read.
+func ColumnIn(room []float64) Column {
+	n := len(room) / ColumnFloats
+	return Column{values: room[:n], least: room[n:][:n], most: room[2*n:][:n]}
+}
+
+// Reset makes it so many absent points. It keeps its memory.
+func (c *Column) Reset(steps int) {
+	odd := c.odd[:0]
+	*c = ColumnIn(buffers.Sized(c.values, ColumnFloats*steps))
+	c.odd = odd
+	vector.Fill(c.values, absent)
+}
+
+// Len returns the number of its steps.
+func (c *Column) Len() int { return len(c.values) }
+
+// Bytes returns its memory.
+func (c *Column) Bytes() int64 {
+	const oddBytes = 56
+	return int64(8*ColumnFloats*len(c.values) + oddBytes*cap(c.odd))
+}
+
+// oddAt returns the odd point of a step, or nil.
+func (c *Column) oddAt(step int) *Point {
+	i := math.Float64bits(c.values[step]) - (absentBits + 1)
+	if i < uint64(len(c.odd)) {
+		return &c.odd[i].Point
+	}
+	return nil
+}
+
+// eachOdd yields the odd points with their steps, in no order.
+func (c *Column) eachOdd(yield func(int, *Point) bool) {
+	for i := range c.odd {
+		o := &c.odd[i]
+		if c.oddAt(o.step) == &o.Point && !yield(o.step, &o.Point) {
+			return
+		}
+	}
+}
+
+// EachUnusual yields, in order, the steps whose points are odd or absent.
+func (c *Column) EachUnusual(yield func(step int) bool) {
+	for step := 0; step < len(c.values); step++ {
+		if c.values[step] == c.values[step] {
+			step += vector.FirstUnusual(c.values[step:])
+		}
+		if step < len(c.values) && !yield(step) {
+			return
+		}
+	}
+}
+
+// IsAbsent tells whether the point of a step is.
+func (c *Column) IsAbsent(step int) bool { return math.Float64bits(c.values[step]) == absentBits }
+
+// Presence returns that of the point of a step.
+func (c *Column) Presence(step int) Presence {
+	switch v := c.values[step]; {
+	case v == v:
+		return Certain
+	case math.Float64bits(v) == absentBits:
+		return Absent
+	}
+	return c.oddAt(step).Presence
+}
+
+// HasPoint tells whether any point is not absent.
+func (c *Column) HasPoint() bool {
+	return slices.ContainsFunc(c.values, func(v float64) bool { return math.Float64bits(v) != absentBits })
+}
+
+// Get sets a point to that of a step.
+func (c *Column) Get(step int, p *Point) {
+	v := c.values[step]
+	switch {
+	case v == v && c.lost:
+		p.setUsual(v, c.least[step], c.most[step])
+	case v == v:
+		*p = Point{Lower: v, Upper: v, Flags: Flags{Presence: Certain}}
+	case math.Float64bits(v) == absentBits:
+		*p = Point{}
+	default:
+		*p = *c.oddAt(step)
+	}
+}
+
+// setUsual has no branch, since losses come at random.
+func (p *Point) setUsual(v, least, most float64) {
+	var mask uint64
+	if least < most {
+		mask = math.MaxUint64
+	}
+	p.Lower, p.Upper, p.Missing, p.Flags = v, v, 0, Flags{Certain, false, least < most}
+	p.least, p.most = math.Float64frombits(math.Float64bits(least)&mask), math.Float64frombits(math.Float64bits(most)&mask)
+}
+
+// At returns the point of a step.
+func (c *Column) At(step int) (p Point) {
+	c.Get(step, &p)
+	return p
+}
+
+func isUsualValue(v float64) bool { return v-v == 0 && math.Float64bits(v) != 1<<63 }
+
+// Put sets the point of a step.
+func (c *Column) Put(step int, p *Point) {
+	isComplete := p.Presence == Certain && p.Missing == 0
+	switch {
+	case p.Presence == Absent:
+		c.values[step] = absent
+	case isComplete && p.isPlain() && isUsualValue(p.Lower):
+		c.values[step] = p.Lower
+		if c.lost {
+			c.least[step], c.most[step] = p.Lower, p.Lower
+		}
+	case isComplete && p.isSlightlyOff():
+		c.beginLosses()
+		c.values[step] = p.Lower
+		c.least[step], c.most[step] = p.widestBounds()
+	case c.oddAt(step) != nil && c.odd[math.Float64bits(c.values[step])-(absentBits+1)].step == step:
+		*c.oddAt(step) = *p
+	default:
+		c.odd = append(c.odd, oddPoint{*p, step})
+		c.values[step] = math.Float64frombits(absentBits + uint64(len(c.odd)))
+	}
+}
+
+// PutExactly is Put for what [Exactly] returns.
+func (c *Column) PutExactly(step int, v float64) {
+	if isUsualValue(v) && !c.lost {
+		c.values[step] = v
+	} else {
+		c.Put(step, new(Exactly(v)))
+	}
+}
+
+// putNear is Put for a finite value, beside which the true one lies.
+func (c *Column) putNear(step int, v float64, side exact.Side) {
+	var p Point
+	p.setNear(v, side)
+	c.Put(step, &p)
+}
+
+// Drop makes the point of a step absent.
+func (c *Column) Drop(step int) { c.values[step] = absent }
+
+func (c *Column) beginLosses() {
+	if !c.lost {
+		copy(c.least, c.values)
+		copy(c.most, c.values)
+		c.lost = true
+	}
+}
+
+// figures returns the usual points of some steps.
+func (c *Column) figures(first, steps int) exact.Figures {
+	values := c.values[first:][:steps]
+	if !c.lost {
+		return exact.Figures{Values: values, Least: values, Most: values}
+	}
+	return exact.Figures{Values: values, Least: c.least[first:][:steps], Most: c.most[first:][:steps]}
+}
+
+// Pick sets the points of an absent column to the values with some indexes. A negative index leaves its point absent. So does
+// a value that is not usual: it returns the steps of those.
+func (c *Column) Pick(values []float64, indexes []int32) (unusual []int) {
+	own := c.values[:len(indexes)]
+	for step, i := range indexes {
+		if uint(i) < uint(len(values)) {
+			own[step] = values[i]
+		}
+	}
+	if areOrdinary(own) || areOrdinary(values) {
+		return nil
+	}
+	for step, i := range indexes {
+		if i >= 0 && !isUsualValue(own[step]) {
+			own[step], unusual = absent, append(unusual, step)
+		}
+	}
+	return unusual
+}
+
+// Copy sets its points to those of another column.
+func (c *Column) Copy(from *Column) {
+	vector.Fill(c.values[copy(c.values, from.values):], absent)
+	c.lost, c.odd = from.lost, append(c.odd[:0], from.odd...)
+	if c.lost {
+		copy(c.least, from.least)
+		copy(c.most, from.most)
+	}
+}
+
+// SetPoints sets its points.
+func (c *Column) SetPoints(points []Point) {
+	c.lost, c.odd = false, c.odd[:0]
+	for step := range points {
+		c.Put(step, &points[step])
+	}
+}
+
+// Spread sets some points to its own.
+func (c *Column) Spread(points []Point) {
+	for step := range c.values {
+		c.Get(step, &points[step])
+	}
+}
+
+// DropLosses is [DropLosses] for a column.
+func (c *Column) DropLosses() {
+	c.lost = false
+	for step, p := range c.eachOdd {
+		c.Put(step, new(p.WithoutLosses()))
+	}
+}
+
+// Append is [AppendPoints] for a column.
+func (c *Column) Append(b []byte) []byte {
+	b = slices.Grow(b, 11*len(c.values))
+	var p Point
+	for step, v := range c.values {
+		if v == v && !c.lost {
+			b = binary.LittleEndian.AppendUint64(append(b, byte(Certain)), math.Float64bits(v))
+		} else {
+			c.Get(step, &p)
+			b = p.appendQuickly(b)
+		}
+	}
+	return b
+}
+
+// Columnwise is an operator on the usual points of two columns. The result has the memory of one of them. It sets a bit in left for each
+// step that it leaves as it was, and tells whether it has set widest bounds that differ from their values.
+type Columnwise func(result, a, b exact.Figures, left []byte) (lost bool)
+
+// Arithmetic holds the operators of [Operators] that work on columns too.
+var Arithmetic = map[string]Columnwise{
+	"+": exact.Adding.Each, "-": exact.Subtracting.Each, "*": exact.Multiplying.Each, "/": exact.Dividing.Each,
+}
+
+// Flipped returns the operator with its operands swapped. It may be nil.
+func (f Columnwise) Flipped() Columnwise {
+	if f == nil {
+		return nil
+	}
+	return func(result, a, b exact.Figures, left []byte) bool { return f(result, b, a, left) }
+}
+
+// Combine sets each point to what an operator makes of it and of another column's, if both are there. The operator has a way for single
+// points, and may have one for columns.
+func (c *Column) Combine(other *Column, quick Columnwise, single func(a, b Point, step int) Point) {
+	before, steps := *c, len(c.values)
+	room := leftRooms.Get().(*[]byte)
+	defer leftRooms.Put(room)
+	left := buffers.Sized(*room, (steps+7)/8)
+	*room = left
+	if quick == nil {
+		for i := range left {
+			left[i] = byte(1<<min(steps-8*i, 8) - 1)
+		}
+	} else {
+		c.lost = quick(exact.Figures{Values: c.values, Least: c.least, Most: c.most}, c.figures(0, steps), other.figures(0, steps), left) || c.lost
+	}
+	for i, some := range left {
+		for ; some != 0; some &= some - 1 {
+			step := 8*i + bits.TrailingZeros8(some)
+			if c.IsAbsent(step) || other.IsAbsent(step) {
+				c.values[step] = absent
+			} else {
+				c.Put(step, new(single(before.At(step), other.At(step), step)))
+			}
+		}
+	}
+}
+
+var leftRooms = sync.Pool{New: func() any { return new([]byte) }}
+
+// OnColumns returns the way of [Comparison.Filter], or else of [Comparison.Bool], for columns. It leaves the steps at which rounding
+// could have a say, so it also holds for a comparison that takes ties for equal.
+func (c Comparison) OnColumns(returnsBool bool) Columnwise {
+	passing := [...]uint64{-oneIf(c.equal), -oneIf(c.less), -oneIf(c.greater), 0}
+	return func(result, a, b exact.Figures, left []byte) bool {
+		clear(left)
+		isPlain := &a.Least[0] == &a.Most[0] && &b.Least[0] == &b.Most[0]
+		for i, x := range a.Values {
+			y, room := b.Values[i], 0.0
+			if !isPlain {
+				room = 2 * ((a.Most[i] - a.Least[i]) + (b.Most[i] - b.Least[i]))
+			}
+			order := oneIf(y-x > room) | oneIf(x-y > room)<<1
+			if order|oneIf(x == y)&oneIf(room == 0) == 0 {
+				left[i/8] |= 1 << (i % 8)
+				continue
+			}
+			passes := passing[order&3]
+			if returnsBool {
+				v := math.Float64frombits(math.Float64bits(1) & passes)
+				result.Values[i], result.Least[i], result.Most[i] = v, v, v
+			} else {
+				result.Values[i], result.Least[i], result.Most[i] = math.Float64frombits(math.Float64bits(x)&passes|absentBits&^passes), a.Least[i], a.Most[i]
+			}
+		}
+		return !returnsBool && &a.Least[0] != &a.Most[0]
+	}
+}
+
+// oneIf compiles to no branch.
+func oneIf(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
