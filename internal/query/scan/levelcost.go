@@ -19,8 +19,10 @@ const (
 	// With running totals: a slice, and a bucket, a day or a slot of a peak there; a source's report, and a day of its holes
 	// if it has a long hold; deriving a day, and a source there.
 	sheafCost, sheafBucketCost, sheafDayCost, sheafSlotCost = 2 * time.Microsecond, 60 * time.Nanosecond, 300 * time.Nanosecond, time.Nanosecond
-	reportCost, heldDayCost                                 = 40 * time.Nanosecond, 100 * time.Nanosecond
-	derivedDayCost, derivedLaneCost                         = 20 * time.Microsecond, 300 * time.Nanosecond
+	// Reading a part of a slice from its families adds so much for each day, and for each bucket or slot.
+	partDayCost, partBucketCost, partSlotCost = 1500 * time.Nanosecond, 150 * time.Nanosecond, 2 * time.Nanosecond
+	reportCost, heldDayCost                   = 40 * time.Nanosecond, 100 * time.Nanosecond
+	derivedDayCost, derivedLaneCost           = 20 * time.Microsecond, 300 * time.Nanosecond
 	// finestPace is the time between readings that estimates assume at least. A finer period mostly
 	// stands for times that jitter.
 	finestPace = 10_000
@@ -88,7 +90,7 @@ func (q *Question) levelCost(like *catalog.Stream) time.Duration {
 }
 
 // sheafCost estimates the processor time for so many sources that running totals serve, of which some days are lacking.
-func (q *Question) sheafCost(sources, lacking int, like *catalog.Stream) time.Duration {
+func (q *Question) sheafCost(sources, lacking int, part bool, like *catalog.Stream) time.Duration {
 	n := time.Duration(sources)
 	cost := sheafCost + time.Duration(q.Buckets)*sheafBucketCost + q.days()*sheafDayCost + n*reportCost
 	if like.Hold != like.Period {
@@ -96,6 +98,11 @@ func (q *Question) sheafCost(sources, lacking int, like *catalog.Stream) time.Du
 	}
 	if !q.LevelReduction().Additive() {
 		cost += q.slots(like) * sheafSlotCost
+	}
+	if part && q.LevelReduction().Additive() {
+		cost += q.days()*partDayCost + time.Duration(q.Buckets)*partBucketCost
+	} else if part {
+		cost += q.days()*partDayCost + q.slots(like)*partSlotCost
 	}
 	return cost + time.Duration(lacking)*(derivedDayCost+n*derivedLaneCost)
 }

@@ -101,7 +101,7 @@ func (s *scan) takeSheaves(keeper *totals.Keeper, sheaves []sheaf, selected *cat
 	for _, own := range sheaves[first:] {
 		lacking, ok := keeper.Admit(own.Sheaf, s.Span)
 		if ok {
-			own.cost = s.sheafCost(own.Size(), lacking, selected.Sources[0].Stream)
+			own.cost = s.sheafCost(own.Size(), lacking, own.Lanes != fit, selected.Sources[0].Stream)
 			admitted, served = append(admitted, own), totals.Either(served, own.Lanes)
 		}
 	}

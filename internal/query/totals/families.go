@@ -21,15 +21,18 @@ const (
 	fewestInFamilies = 8
 	// Those may have so many families, and one more for each lanesPerFamily. That bounds their bytes.
 	freeFamilies, lanesPerFamily = 3, 8
+	// A lane with more slots than this for each reading counts for less, since each slot takes some bits.
+	slotsPerReading = 6
 )
 
 // findFamilies divides the fit lanes by one label after another, those with the fewest values first. It passes over a label
 // that would make too many families.
 func (r *Roster) findFamilies() []Lanes {
-	families, most := []Lanes{r.fit}, freeFamilies+count(r.fit)/lanesPerFamily
+	weighed := count(r.fit) * slotsPerReading / max(int(r.width/max(r.period, 1)), slotsPerReading)
+	families, most := []Lanes{r.fit}, freeFamilies+weighed/lanesPerFamily
 	if r.book.keeper.Audit {
 		most += fewestInFamilies
-	} else if count(r.fit) < fewestInFamilies {
+	} else if weighed < fewestInFamilies {
 		return families
 	}
 	labels := map[string]map[string]Lanes{}
