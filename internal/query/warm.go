@@ -30,7 +30,7 @@ func (e *Service) TotalsBytes() int64 {
 	return bytes
 }
 
-// Stores returns that of a shard, or nil. Loading and deriving need no barrier, since a book hears of all that its store takes in.
+// Stores returns the store of a shard, or nil. Loading and deriving need no barrier, since a book hears of all that its store takes in.
 type Stores func(shard int) view.Shard
 
 // IsAsked tells whether the node has read its shards for a question within a second or two.
@@ -90,7 +90,7 @@ func (e *Service) preload(ctx context.Context, stores Stores, shards []int, back
 	e.fill(ctx, stores, wishes, background)
 }
 
-// rostersOf returns those of some slices, metric by metric.
+// rostersOf returns the rosters of some slices, metric by metric.
 func (e *Service) rostersOf(own []*catalog.Slice, declared *inventory.Snapshot) (rosters []*totals.Roster) {
 	byMetric := map[uint32][]*totals.Roster{}
 	for _, slice := range own {

@@ -24,7 +24,7 @@ func DerivedOf(shard Shard) (_ *Derived, sealedTo int64, _ error) {
 	return r.Derived(), r.SealedTo(), nil
 }
 
-// Derived returns those of the reader's shard.
+// Derived returns the files of running totals of the reader's shard.
 func (r *Reader) Derived() *Derived { return r.store.Derived() }
 
 // DigestOfDay is [store.Reader.DigestOfDay].

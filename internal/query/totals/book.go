@@ -317,7 +317,7 @@ func (r *Roster) latest() *Roster {
 
 func (r *Roster) metric() uint32 { return r.sources[0].ID.Metric() }
 
-// name is that of the roster's book in files.
+// name returns what files call the roster's book.
 func (r *Roster) name() uint64 {
 	return hashWords(uint64(r.sources[0].StoredAs()), uint64(r.sources[0].Start))
 }

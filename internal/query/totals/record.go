@@ -24,7 +24,7 @@ type record struct {
 	place *place // if it is stored
 }
 
-// newRecord returns one in the heap, whose hours are yet to be set.
+// newRecord returns a record in the heap, whose hours are yet to be set.
 func newRecord(l lists) *record {
 	both := &struct {
 		record

@@ -15,7 +15,7 @@ type Settling struct {
 	Shard     view.Shard
 	Files     *view.Derived
 	Inventory *inventory.Snapshot
-	// Rosters are those of the shard's slices, metric by metric.
+	// Rosters has a roster for each of the shard's slices, metric by metric.
 	Rosters []*Roster
 	// Files that end by DividedAfter get no families, which take three quarters of the bytes.
 	DividedAfter int64

@@ -13,7 +13,7 @@ import (
 )
 
 // A shard has a file of records for each [fileDays]. It has them as they lie in memory, so a question uses them where they are.
-// docs/internals/running-totals.md describes the bytes.
+// docs/internals/storage.md describes the bytes.
 
 const fileDays = view.DerivedDays * model.Day
 
@@ -41,7 +41,7 @@ type blockSet uint8
 // wholeBlocks is all that a question about whole slices may read.
 const allBlocks, wholeBlocks blockSet = 1<<blockKinds - 1, 1<<figuresBlock | 1<<slotsBlock
 
-// column is one of a record's lists.
+// column is a list of a record, and says in which block it lies.
 type column struct {
 	block int
 	list  interface {
