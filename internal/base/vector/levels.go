@@ -126,7 +126,7 @@ func Peak(levels []int32, least bool) int32 {
 	return slices.Max(levels)
 }
 
-// Stepping is some consecutive runs of slots, and the pieces of each. See [SumPieces] for their bits.
+// Stepping is some consecutive runs of slots, and the pieces of each. See [Cutting] for their bits.
 type Stepping struct {
 	// Run i has the pieces from Ends[i] to Ends[i+1]-1, and so many slots.
 	Ends  []uint32

@@ -3,7 +3,7 @@ package vector
 //go:noescape
 func addCountsKernel(dst *int32, counts *uint16, n int)
 
-// piecesKernel returns a bit for each piece that covers the slot. It reads whole blocks.
+// cutsKernel asks memory for so many lines of the next pieces, and of the next codes, with each cut.
 //
 //go:noescape
-func piecesKernel(s *PieceSums, pieces *uint32, n, slot int, flags *[16]byte, weights *int32, ranks int) (covered uint64)
+func cutsKernel(cuts *Cut, n int, of *Cutting, pieceLines, codeLines int)

@@ -4,4 +4,4 @@ package vector
 
 func addCountsKernel(*int32, *uint16, int) { panic("no kernel") }
 
-func piecesKernel(*PieceSums, *uint32, int, int, *[16]byte, *int32, int) uint64 { panic("no kernel") }
+func cutsKernel(*Cut, int, *Cutting, int, int) { panic("no kernel") }

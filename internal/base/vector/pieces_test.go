@@ -26,17 +26,26 @@ func TestPiecesAndCountsAddUpAlikeWithAndWithoutKernels(t *testing.T) {
 		for i := range counts {
 			counts[i] = uint16(rng.Uint32())
 		}
-		pieces, slot := room[:rng.IntN(len(room))], rng.IntN(720)
-		var sums [2]PieceSums
-		var covering [2][]uint32
+		codes, cuts := make([]byte, 2000, 2000+Overread), make([]Cut, 1+rng.IntN(3))
+		for i := range codes {
+			codes[i] = byte(rng.Uint32())
+		}
+		for i := range cuts {
+			c := &cuts[i]
+			c.From, c.Codes, c.Width, c.Slot = rng.Uint32N(100), rng.Uint32N(500), rng.Uint32N(3), rng.Uint32N(720)
+			c.To, c.Marks = c.From+rng.Uint32N(100)>>rng.IntN(8), [...]uint64{rng.Uint64(), rng.Uint64(), rng.Uint64(), rng.Uint64()}
+		}
+		g := Cutting{Pieces: room, Codes: codes, Flags: &flags, Weights: weights, NextPieces: room[:rng.IntN(50)], NextCodes: codes[:rng.IntN(500)]}
+		var summed [2][]Cut
 		var added [2][]int32
 		for way, with := range []bool{false, kernels} {
-			accelerated, sums[way], added[way] = with, PieceSums{Flagged: [8]int32{1, 2}, Weighed: 3}, slices.Repeat([]int32{-5}, len(counts))
-			covering[way] = SumPieces(&sums[way], nil, pieces, slot, &flags, weights)
+			accelerated, summed[way], added[way] = with, slices.Clone(cuts), slices.Repeat([]int32{-5}, len(counts))
+			g.Sum(summed[way])
+			g.Sum(summed[way])
 			AddCounts(added[way], counts)
 		}
-		if sums[0] != sums[1] || !slices.Equal(covering[0], covering[1]) || !slices.Equal(added[0], added[1]) {
-			t.Fatalf("%d pieces before slot %d: the loops give %v, %v and %v", len(pieces), slot, sums, covering, added)
+		if !slices.Equal(summed[0], summed[1]) || !slices.Equal(added[0], added[1]) {
+			t.Fatalf("the loops give %v and %v", summed, added)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"sync/atomic"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
@@ -252,10 +253,14 @@ func (b *book) noteFilled(days model.Span) {
 
 // look gives a state the records that the book has, and returns how many it lacks.
 func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking int) {
+	b.prefetch(days)
 	st.reached = st.reached[:0]
-	for midnight := days.From; midnight < days.To; midnight += model.Day {
+	var alive Lanes
+	for midnight, until := days.From, days.From; midnight < days.To; midnight += model.Day {
+		if midnight >= until {
+			alive, until = both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day})), b.roster.livesChangeAfter(midnight)
+		}
 		var r *record
-		alive := both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
 		if !isEmpty(alive) {
 			e := b.lookUp(midnight, alive)
 			if e == nil {
@@ -267,6 +272,19 @@ func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking
 		st.reached = append(st.reached, r)
 	}
 	return lacking
+}
+
+// prefetch asks memory for the records of some days all at once, and then for their places.
+func (b *book) prefetch(days model.Span) {
+	for midnight := days.From; midnight < days.To; midnight += model.Day {
+		vector.PrefetchAt(b.entryOf(midnight).record)
+	}
+	for midnight := days.From; midnight < days.To; midnight += model.Day {
+		r := b.entryOf(midnight).record
+		if r != nil {
+			vector.PrefetchAt(r.place)
+		}
+	}
 }
 
 // derive makes the first records that a state lacks, from the maker's snapshot.

@@ -2,6 +2,7 @@ package totals
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
@@ -23,9 +24,11 @@ type adder struct {
 	passed sums
 	flips  []Lanes // the ranks whose reading comes or goes at each edge of a stop
 
-	phases   []phaseSets
-	classes  []class
-	covering []piece
+	phases  []phaseSets
+	classes []class
+	// cuts has the hours of a record that have one edge, and cutAt their stops.
+	cuts  [dayHours]vector.Cut
+	cutAt []*stop
 	// doubts has the readings that may lie on either side of an edge.
 	doubts []doubt
 
@@ -41,17 +44,38 @@ type edgeSums struct {
 	early          int64
 }
 
-// phaseSets has the ranks whose readings surely lie before some offset in their rows, and those whose readings may.
+// phaseSets has the ranks of a part whose readings surely lie before some offset in their rows, and those whose readings may.
 type phaseSets struct {
 	of              *cast
+	part            *part
 	offset          int32
+	inDoubt         bool  // whether any may
+	early           int64 // how many surely do
 	surely, doubted Lanes
 }
 
-func (s *phaseSets) set(c *cast, offset int32) {
+// set takes all ranks if the part is nil.
+func (s *phaseSets) set(c *cast, p *part, offset int32) {
 	vector.Below(s.surely[:], c.latest, offset)
 	vector.Below(s.doubted[:], c.earliest, offset)
-	s.of, s.offset, s.doubted = c, offset, without(s.doubted, s.surely)
+	s.of, s.part, s.offset, s.early, s.inDoubt = c, p, offset, 0, false
+	for i := range s.surely {
+		surely, doubted := s.surely[i], s.doubted[i]&^s.surely[i]
+		if p != nil {
+			surely, doubted = surely&p.ranks[i], doubted&p.ranks[i]
+		}
+		s.surely[i], s.doubted[i] = surely, doubted
+		s.early, s.inDoubt = s.early+int64(bits.OnesCount64(surely)), s.inDoubt || doubted != 0
+	}
+}
+
+// setsAt returns the sets of a record at an edge, until the next call.
+func (a *adder) setsAt(r *record, e *edge) *phaseSets {
+	sets := &a.phases[e.phase]
+	if sets.of != r.cast || sets.offset != e.inRow || sets.part != a.part {
+		sets.set(r.cast, a.part, e.inRow)
+	}
+	return sets
 }
 
 // doubt is a lane's reading in the row of an edge.
@@ -75,11 +99,16 @@ func (a *adder) addSheaf(records, next []*record, parts []*part) {
 	}
 	for day, r := range records {
 		prefetchHours(ahead(day + 2))
-		a.prefetchLists(ahead(day + 1))
+		next, stops := ahead(day + 1)
+		// The kernel asks for all of the next record bit by bit, which keeps the processor busy meanwhile.
+		if r == nil || len(stops) < manyStops || a.days[day+1]-a.days[day] < manyStops || !stops[1].inner || stops[1].next != nil {
+			a.prefetchLists(next, stops)
+			next = nil
+		}
 		a.part = parts[day]
-		a.add(a.sifted(r, day), a.stopsOf(day))
+		a.add(a.sifted(r, day), next, a.stopsOf(day))
 	}
-	a.add(nil, a.stops[a.days[len(records)]:])
+	a.add(nil, nil, a.stops[a.days[len(records)]:])
 }
 
 // manyStops is how many make it quicker to ask memory for all of a record.
@@ -115,8 +144,8 @@ func (a *adder) prefetchLists(r *record, stops []stop) {
 	}
 }
 
-// add adds a record, which may be nil, at the stops of its day.
-func (a *adder) add(r *record, stops []stop) {
+// add adds a record, which may be nil, at the stops of its day. Unless next is nil, it asks memory for the lists of that.
+func (a *adder) add(r, next *record, stops []stop) {
 	if r == nil {
 		for i := range stops {
 			a.at[stops[i].first].before.addTimes(&a.passed, 1)
@@ -134,6 +163,7 @@ func (a *adder) add(r *record, stops []stop) {
 			}
 		}
 	}
+	a.cutAt = a.cutAt[:0]
 	for i := range stops {
 		s := &stops[i]
 		a.at[s.first].before.addAfter(&a.passed, &r.hours[s.hour].before, each)
@@ -141,46 +171,110 @@ func (a *adder) add(r *record, stops []stop) {
 		case !s.inner:
 			continue
 		case s.next == nil:
-			a.addAtOne(r, s, classes, each)
+			a.planCut(r, s)
 		default:
 			a.addAtMany(r, s, classes)
+			if a.values {
+				a.addLevels(r, s, each)
+			}
 		}
-		if a.values {
-			a.addLevels(r, s, each)
+		if a.values && len(r.held) > 0 {
+			a.addHeld(r, s, each)
 		}
+	}
+	if len(a.cutAt) > 0 {
+		a.addCuts(r, next, classes, each)
 	}
 	a.passed.addAfter(&sums{}, &r.hours[dayHours].before, each)
 }
 
-// addAtOne adds the pieces of an hour that has one edge.
-func (a *adder) addAtOne(r *record, s *stop, classes []class, each int64) {
-	at, slot, pieces := &a.at[s.first], int(a.edges[s.first].slot), r.piecesOf(s.hour)
-	var before vector.PieceSums
-	a.covering = vector.SumPieces(&before, a.covering[:0], pieces, slot, &kindFlags, r.upperOf)
-	at.before.missing += int64(before.Flagged[0]) + int64(before.Flagged[1])*second
-	at.before.lacking += int64(before.Flagged[2]) + int64(before.Flagged[3])*second
-	at.before.dark += int64(before.Flagged[4])
-	if r.simple {
-		at.before.upper += before.Weighed * each
-		at.before.unbounded += int64(before.Flagged[5]) * r.classes[0][certain][noBound]
-	} else {
-		var bounds sums
-		for _, p := range pieces {
-			bounds.add(&weight{}, &classes[r.classOf[p.rank()]][weights[p.kind()].doubt&3], int64(max(min(slot, p.to())-p.from(), 0)))
-		}
-		at.before.addTimes(&bounds, 1)
+// planCut notes an hour that has one edge, and counts the readings that would lie before that in its row if none were lacking.
+func (a *adder) planCut(r *record, s *stop) {
+	c, e, head := &a.cuts[len(a.cutAt)], &a.edges[s.first], &r.hours[s.hour]
+	a.cutAt = append(a.cutAt, s)
+	c.From, c.To, c.Codes, c.Width, c.Slot = head.pieces, r.hours[s.hour+1].pieces, head.codes, 0, uint32(e.slot)
+	if a.values && head.width <= 2 {
+		c.Width = uint32(head.width)
 	}
-	lanes := a.part.lanesIn(r) * second
-	at.before.dark, at.within.dark = at.before.dark+lanes*int64(slot), at.within.dark+lanes
-	var unread Lanes
-	for _, p := range a.covering {
-		w := &weights[p.kind()]
-		at.within.add(w, &classes[r.classOf[p.rank()]][w.doubt&3], 1)
-		if p.kind().lacksReading() {
-			include(&unread, int(p.rank()))
+	if e.inRow == 0 {
+		c.Marks = Lanes{}
+		return
+	}
+	sets := a.setsAt(r, e)
+	c.Marks = sets.surely
+	a.at[s.first].early += sets.early
+	if sets.inDoubt {
+		doubted := sets.doubted
+		for _, p := range r.piecesOf(s.hour) {
+			if p.covers(int(e.slot)) && p.kind().lacksReading() && doubted.Has(int(p.rank())) {
+				doubted.Flip(int(p.rank()))
+			}
+		}
+		a.noteDoubts(r, doubted, s.first)
+	}
+}
+
+// addCuts adds the pieces and the sure levels of the hours that have one edge.
+func (a *adder) addCuts(r, next *record, classes []class, each int64) {
+	g := r.cutting(r.pieces)
+	g.Codes = r.codes
+	if next != nil {
+		g.NextPieces = vector.Words(next.pieces)
+	}
+	if next != nil && a.values && a.part == nil {
+		g.NextCodes = next.codes
+	}
+	g.Sum(a.cuts[:len(a.cutAt)])
+	lanes, unbounded := a.part.lanesIn(r)*second, r.simplyUnbounded()
+	for i, s := range a.cutAt {
+		c, at := &a.cuts[i], &a.at[s.first]
+		slot := int64(c.Slot)
+		addFlagged(&at.before, &at.within, c, unbounded, each)
+		at.before.dark, at.within.dark, at.early = at.before.dark+lanes*slot, at.within.dark+lanes, at.early-int64(c.Marked)
+		if !a.values {
+			continue
+		}
+		head := &r.hours[s.hour]
+		codes := r.codes[head.codes:]
+		if head.width > 2 {
+			c.Sum = sumCodes(codes, head.width, 0, int(slot))
+		}
+		at.before.level += (head.least*slot + c.Sum) * each
+		at.within.level += (head.least + code(codes, head.width, int(slot))) * each
+		if r.simple {
+			continue
+		}
+		for _, p := range r.piecesOf(s.hour) {
+			b := &classes[r.classOf[p.rank()]][weights[p.kind()].doubt&3]
+			at.before.add(&weight{}, b, max(min(slot, int64(p.to()))-int64(p.from()), 0))
+			if p.covers(int(slot)) {
+				at.within.add(&weight{}, b, 1)
+			}
 		}
 	}
-	a.addEarly(r, s.first, unread)
+}
+
+// cutting returns what the cuts of some pieces of a cast refer to.
+func (c *cast) cutting(pieces []piece) vector.Cutting {
+	return vector.Cutting{Pieces: vector.Words(pieces), Flags: &kindFlags, Weights: c.upperOf}
+}
+
+// simplyUnbounded returns what a slot in doubt adds to [sums.unbounded] if the cast is simple, and else 0.
+func (c *cast) simplyUnbounded() pair {
+	if !c.simple {
+		return 0
+	}
+	return c.classes[0][certain][noBound]
+}
+
+// addFlagged adds what a cut has of pieces to the sums before its slot and within that. It has bounds only if their cast is simple.
+func addFlagged(before, within *sums, c *vector.Cut, unbounded pair, each int64) {
+	before.missing, within.missing = before.missing+c.Pair(0, false), within.missing+c.Pair(0, true)
+	before.lacking, within.lacking = before.lacking+c.Pair(1, false), within.lacking+c.Pair(1, true)
+	dark, doubted := halves(c.Pair(2, false))
+	before.dark, before.unbounded, before.upper = before.dark+dark, before.unbounded+doubted*unbounded, before.upper+c.Before*each
+	dark, doubted = halves(c.Pair(2, true))
+	within.dark, within.unbounded, within.upper = within.dark+dark, within.unbounded+doubted*unbounded, within.upper+c.Within*each
 }
 
 // kindFlags has the weights of each kind as bits: the halves of its tallies in order, and then whether it is in doubt.
@@ -223,28 +317,26 @@ func (a *adder) addAtMany(r *record, s *stop, classes []class) {
 	var unread Lanes
 	for i := range at {
 		flips := &a.flips[i]
-		unread, *flips = Lanes{unread[0] ^ flips[0], unread[1] ^ flips[1], unread[2] ^ flips[2], unread[3] ^ flips[3]}, Lanes{}
-		a.addEarly(r, s.first+i, unread)
+		unread[0], unread[1], unread[2], unread[3] = unread[0]^flips[0], unread[1]^flips[1], unread[2]^flips[2], unread[3]^flips[3]
+		*flips = Lanes{}
+		a.addEarly(r, s.first+i, &unread)
 	}
 	a.flips[len(at)] = Lanes{}
 }
 
 // addEarly counts the readings that lie before an edge in its row, given the ranks that have none there.
-func (a *adder) addEarly(r *record, edge int, unread Lanes) {
+func (a *adder) addEarly(r *record, edge int, unread *Lanes) {
 	e := &a.edges[edge]
 	if e.inRow == 0 {
 		return
 	}
-	if a.part != nil {
-		unread = Either(unread, a.part.leftOut)
+	sets := a.setsAt(r, e)
+	a.at[edge].early += sets.early
+	if unread[0]|unread[1]|unread[2]|unread[3] != 0 {
+		a.at[edge].early -= int64(count(both(sets.surely, *unread)))
 	}
-	sets := &a.phases[e.phase]
-	if sets.of != r.cast || sets.offset != e.inRow {
-		sets.set(r.cast, e.inRow)
-	}
-	a.at[edge].early += int64(count(without(sets.surely, unread)))
-	if !isEmpty(sets.doubted) {
-		a.noteDoubts(r, without(sets.doubted, unread), edge)
+	if sets.inDoubt {
+		a.noteDoubts(r, without(sets.doubted, *unread), edge)
 	}
 }
 
@@ -254,7 +346,7 @@ func (a *adder) noteDoubts(r *record, ranks Lanes, edge int) {
 	}
 }
 
-// addLevels adds the sure and the held levels of a stop's hour. The sure ones need no settling.
+// addLevels adds the sure levels of an hour that has several edges. They need no settling.
 func (a *adder) addLevels(r *record, s *stop, each int64) {
 	head, codes, at, edges := &r.hours[s.hour], r.codesOf(s.hour), a.at[s.first:s.end], a.edges[s.first:s.end]
 	summed := 0
@@ -264,11 +356,16 @@ func (a *adder) addLevels(r *record, s *stop, each int64) {
 		at[i].within.level += (head.least + code(codes, head.width, slot)) * each
 		summed = slot
 	}
+}
+
+// addHeld adds the held levels of a stop's hour.
+func (a *adder) addHeld(r *record, s *stop, each int64) {
+	at, slot := a.at[s.first:s.end], int(a.edges[s.first].slot)
 	for _, held := range r.heldOf(s.hour) {
 		value, from, to := held.value*each, held.from(), held.to()
 		if s.next == nil {
-			at[0].before.observed += value * int64(max(min(summed, to)-from, 0))
-			if uint(summed-from) < uint(to-from) {
+			at[0].before.observed += value * int64(max(min(slot, to)-from, 0))
+			if held.covers(slot) {
 				at[0].within.observed += value
 			}
 			continue

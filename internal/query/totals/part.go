@@ -201,12 +201,9 @@ func (c *cast) sumPieces(total *sums, pieces []piece) {
 		}
 		return
 	}
-	var all vector.PieceSums
-	vector.SumPieces(&all, nil, pieces, 1<<slotBits-1, &kindFlags, c.upperOf)
-	total.missing += int64(all.Flagged[0]) + int64(all.Flagged[1])*second
-	total.lacking += int64(all.Flagged[2]) + int64(all.Flagged[3])*second
-	total.dark, total.upper = total.dark+int64(all.Flagged[4]), total.upper+all.Weighed
-	total.unbounded += int64(all.Flagged[5]) * c.classes[0][certain][noBound]
+	g, all := c.cutting(pieces), [...]vector.Cut{{To: uint32(len(pieces)), Slot: 1<<slotBits - 1}}
+	g.Sum(all[:])
+	addFlagged(total, new(sums), &all[0], c.simplyUnbounded(), 1)
 }
 
 // changes adds up those of families in some hours of a day. It reuses its memory.

@@ -153,7 +153,7 @@ type tallies struct {
 	dark    pair // for which no stored reading stands, and all slots
 }
 
-// piece is some slots of an hour in which a lane has no reading in a row, or no sure level. [vector.SumPieces] knows its bits.
+// piece is some slots of an hour in which a lane has no reading in a row, or no sure level. [vector.Cutting] knows its bits.
 type piece uint32
 
 const slotBits = 10
@@ -166,6 +166,8 @@ func (p piece) from() int   { return int(p & (1<<slotBits - 1)) }
 func (p piece) to() int     { return int(p >> slotBits & (1<<slotBits - 1)) }
 func (p piece) kind() kind  { return kind(p >> 20 & 15) }
 func (p piece) rank() uint8 { return uint8(p >> 24) }
+
+func (p piece) covers(slot int) bool { return uint(slot-p.from()) < uint(p.to()-p.from()) }
 
 // within returns the part of a piece that lies in some slots, and whether there is any.
 func (p piece) within(from, to int) (piece, bool) {

@@ -39,6 +39,7 @@ func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span)
 	for i, r := range records {
 		if r != nil && (i == 0 || i == len(records)-1) {
 			vector.PrefetchAt(r.hours)
+			vector.PrefetchAt(r.cast)
 			vector.Prefetch(r.pieces)
 		}
 		if r != nil && i < ahead && len(records) > 1 {
@@ -46,6 +47,7 @@ func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span)
 		}
 	}
 	slots, rows := span.Whole(p.period), model.Span{From: model.Floor(span.From, p.width), To: model.Floor(span.To, p.width)}
+	daySlots := model.Day / p.period
 	for i, r := range records {
 		if r == nil {
 			continue
@@ -58,6 +60,11 @@ func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span)
 			c.of, c.byRank = r.cast, zeroed(c.byRank, len(r.counts))
 		}
 		day := r.day()
+		if span.From < day.From && day.To < span.To { // as most days of a long range are
+			c.slots += daySlots
+			vector.AddCounts(c.byRank, r.counts)
+			continue
+		}
 		c.slots += rows.Intersect(day).Length() / p.period
 		own, ownRows := slots.Intersect(day), rows.Intersect(day)
 		if own.Length() <= model.Day/2 {
@@ -88,7 +95,12 @@ func (c *counter) addPieces(p pace, r *record, slots, rows model.Span, sign int3
 	hourSlots, stride := p.hourSlots(), len(r.earliest)
 	from, to, firstRow, endRow := slotOf(slots.From), slotOf(slots.To), slotOf(rows.From), slotOf(rows.To)
 	for h := min(from, firstRow) / hourSlots; h*hourSlots < max(to, endRow); h++ {
-		at := h * hourSlots
+		at, whole := h*hourSlots, min(to, endRow)/hourSlots
+		if at >= max(from, firstRow) && h < whole {
+			c.addWhole(r.pieces[r.hours[h].pieces:r.hours[whole].pieces], stride, sign)
+			h = whole - 1
+			continue
+		}
 		for _, piece := range r.piecesOf(h) {
 			k, rank, begin, end := int(piece.kind()), int(piece.rank()), at+piece.from(), at+piece.to()
 			if piece.kind().lacksReading() {
@@ -100,6 +112,22 @@ func (c *counter) addPieces(p pace, r *record, slots, rows model.Span, sign int3
 					c.byRank[(gapsBegun+k/2)*stride+rank] += sign * int32(k%2)
 				}
 			}
+		}
+	}
+}
+
+// addWhole is addPieces for all the slots of some pieces.
+func (c *counter) addWhole(pieces []piece, stride int, sign int32) {
+	byRank := c.byRank
+	for _, p := range pieces {
+		k, rank, slots := int(p.kind()), int(p.rank()), sign*int32(p.to()-p.from())
+		if p.kind().lacksReading() {
+			byRank[unreadSlots*stride+rank] += slots
+		}
+		if p.kind() <= beginsTail {
+			at := k/2*stride + rank
+			byRank[gapSlots*stride+at] += slots
+			byRank[gapsBegun*stride+at] += sign & -int32(k%2)
 		}
 	}
 }
@@ -128,7 +156,7 @@ func (c *counter) addEnd(p pace, r *record, span model.Span, side int) {
 		return
 	}
 	var sets phaseSets
-	sets.set(r.cast, int32(at%p.width))
+	sets.set(r.cast, nil, int32(at%p.width))
 	early, doubted := without(sets.surely, unread), without(sets.doubted, unread)
 	for rank := range early.All {
 		c.counts[r.laneOf[rank]].Stored += int64(2*side - 1)

@@ -131,6 +131,21 @@ func (r *Roster) aliveIn(span model.Span) (alive Lanes) {
 	return alive
 }
 
+// livesChangeAfter returns the first midnight after another on which aliveIn may give other lanes for the day.
+func (r *Roster) livesChangeAfter(midnight int64) (next int64) {
+	next = model.Forever
+	for i := range r.lives {
+		l := &r.lives[i]
+		last := min(max(l.Life.From, l.Life.To), model.MaxTime) + l.Reach()
+		for _, change := range [...]int64{model.Floor(l.Life.From, model.Day), model.Ceil(last, model.Day)} {
+			if change > midnight {
+				next = min(next, change)
+			}
+		}
+	}
+	return next
+}
+
 // mayBeBlind returns the lanes of a set whose level in a span may be an earlier term's reading.
 func (r *Roster) mayBeBlind(lanes Lanes, span model.Span) (found Lanes) {
 	carried := both(lanes, r.carried)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -153,6 +154,7 @@ func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayLis
 	}
 	w.findUncounted(q)
 	if q.Reports {
+		vector.Prefetch(roster.machines)
 		w.count(roster.pace, lanes, w.state.records, q.Span)
 	}
 	if !isEmpty(w.silent) {
@@ -185,8 +187,8 @@ func (w *Worker) findUncounted(q *Question) {
 	roster := w.sheaf.Roster
 	var sparse, blind Lanes
 	for _, r := range w.state.reached {
-		if r != nil {
-			sparse, blind = Either(sparse, r.sparse), Either(blind, r.blind)
+		for i := 0; i < len(sparse) && r != nil; i++ {
+			sparse[i], blind[i] = sparse[i]|r.sparse[i], blind[i]|r.blind[i]
 		}
 	}
 	sparse, intricate := both(sparse, w.sheaf.Lanes), both(w.sheaf.Lanes, roster.intricate)
@@ -201,12 +203,15 @@ func (w *Worker) findUncounted(q *Question) {
 func (w *Worker) listed(mayList func(holes int64) bool) (lanes Lanes) {
 	var holes int64
 	for lane := range w.sheaf.Lanes.All {
-		own := w.counts[lane].Gaps + w.counts[lane].Tails
-		holes += own
-		lanes[uint8(lane)/64] |= uint64(min(own, 1)) << (uint8(lane) % 64)
+		n := &w.counts[uint8(lane)]
+		holes += n.Gaps + n.Tails
 	}
 	if !mayList(holes) {
 		return Lanes{}
+	}
+	for lane := range w.sheaf.Lanes.All {
+		n := &w.counts[uint8(lane)]
+		lanes[uint8(lane)/64] |= uint64(min(n.Gaps+n.Tails, 1)) << (uint8(lane) % 64)
 	}
 	return lanes
 }
@@ -261,10 +266,13 @@ func (w *Worker) addLives(share *level.Share) {
 
 // Total adds up the counts of the open sheaf, and returns the lanes that have broken a limit.
 func (w *Worker) Total() (total Count, broken Lanes) {
+	var stored, inGaps, inTail, atLeast, gaps, tails int64
 	for lane := range w.sheaf.Lanes.All {
-		total.Stored += w.counts[lane].Stored
-		total.Add(w.counts[lane].Counts)
+		n := &w.counts[uint8(lane)]
+		stored, inGaps, inTail = stored+n.Stored, inGaps+n.InGaps, inTail+n.InTail
+		atLeast, gaps, tails = atLeast+n.AtLeast, gaps+n.Gaps, tails+n.Tails
 	}
+	total = Count{stored, model.Counts{InGaps: inGaps, InTail: inTail, AtLeast: atLeast, Gaps: gaps, Tails: tails}}
 	return total, w.state.broken
 }
 
