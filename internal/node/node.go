@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -205,11 +206,11 @@ func (n *Node) assemble() (err error) {
 	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
 		Asked: n.ingest.NoteQuestion, Worked: n.ledger.Worked, Now: n.keeper.Now, Connections: cfg.maxConnections(),
-		Programs: programs,
-		Totals:   totals.Config{Memory: cfg.totalsMemory(), Audit: cfg.AuditTotals},
+		Programs: programs, KeepToCores: cfg.ownsProcess && runtime.NumCPU() > cfg.Cores,
+		Totals: totals.Config{Memory: cfg.totalsMemory(), Audit: cfg.AuditTotals},
 	})
 	if cfg.ownsProcess {
-		lastingBytes.Store(new(n.queries.TotalsBytes))
+		processTenant.Store(new(tenant(n.queries)))
 	}
 	n.reads.Waiting = n.queries.DiskWait
 	n.queries.OnStarved(n.ingest.NoteStarved)

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
-	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 
@@ -43,6 +40,10 @@ func (r Resources) maxConnections() int {
 	return int(max(min(left, r.Memory/4/connectionBytes), 16))
 }
 
+// threads returns the process's GOMAXPROCS. Go polls the network, and starts a goroutine that has become ready, promptly only if
+// it has a thread to spare. With spare threads the operating system does the choosing, and it prefers everything else to heavy queries.
+func (r Resources) threads() int { return 2*r.Cores + 2 }
+
 // bytesPerHeapSample suits a heap of gigabytes. At Go's 512 KiB, the stacks of the samples take 1% of a busy node's time.
 const bytesPerHeapSample = 8 << 20
 
@@ -50,10 +51,7 @@ const bytesPerHeapSample = 8 << 20
 // the variables GOMAXPROCS, GOMEMLIMIT and GOGC, and a container's limits.
 func TuneProcess() (Resources, error) {
 	r := Resources{Cores: runtime.GOMAXPROCS(0), ownsProcess: true}
-	// Go polls the network, and starts a goroutine that has become ready, promptly only if it has a
-	// thread to spare. With spare threads the operating system does the choosing, and it prefers
-	// everything else to heavy queries. So from here on, GOMAXPROCS is not the number of cores.
-	runtime.GOMAXPROCS(2*r.Cores + 2)
+	runtime.GOMAXPROCS(r.threads())
 	runtime.MemProfileRate = bytesPerHeapSample
 	var err error
 	limit := leastOf(memoryHigh(os.DirFS("/")), leastOf(memlimit.FromCgroup, memlimit.FromSystem))
@@ -63,7 +61,7 @@ func TuneProcess() (Resources, error) {
 	}
 	r.preferHugePages()
 	if os.Getenv("GOGC") == "" {
-		r.paceCollections()
+		go (&collector{Resources: r}).run()
 	}
 	return r, nil
 }
@@ -77,42 +75,4 @@ func leastOf(container, machine memlimit.Provider) memlimit.Provider {
 		}
 		return size, err
 	}
-}
-
-// heapGoal returns the size at which a heap is collected next. A small one may more than double, or it would be collected
-// all the time while writes pour in. Beyond a quarter of the memory it grows by half, since the file cache needs the rest.
-func (r Resources) heapGoal(live int64) int64 {
-	roomy := 2*live + min(r.Memory/32, 256<<20)
-	return max(min(roomy, r.Memory/4), live+live/2)
-}
-
-// collectStart frees what opening the shards has left. The first questions then fill their buffers from that memory, and not
-// from fresh pages, which cost more than those questions do.
-func (r Resources) collectStart() {
-	if r.ownsProcess {
-		runtime.GC()
-	}
-}
-
-// lastingBytes tells how much of the heap the running totals take. They make hardly any garbage, and so get no room for it.
-var lastingBytes atomic.Pointer[func() int64]
-
-func (r Resources) paceCollections() {
-	afterEachCollection(func(live int64) {
-		live = max(live, 4<<20) // the runtime treats a smaller heap as this large
-		var lasting int64
-		tell := lastingBytes.Load()
-		if tell != nil {
-			lasting = min((*tell)(), live*3/4)
-		}
-		debug.SetGCPercent(int(100*(lasting+r.heapGoal(live-lasting))/live - 100))
-	})
-}
-
-// afterEachCollection calls a function with the bytes of the live heap, now and for as long as the process runs.
-func afterEachCollection(do func(live int64)) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	do(int64(live[0].Value.Uint64()))
-	runtime.AddCleanup(new([64]byte), afterEachCollection, do)
 }

@@ -1,42 +1,11 @@
 package node
 
 import (
-	"runtime"
-	"runtime/metrics"
 	"testing"
 	"testing/fstest"
-	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
-
-// The setting for an empty heap would let a large one grow sixty-fold.
-func TestHeadroomFollowsTheHeap(t *testing.T) {
-	const headroom, heap = 256 << 20, 512 << 20
-	Resources{Memory: 8 << 30}.paceCollections()
-	held := make([]byte, heap)
-	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
-	for deadline := time.Now().Add(10 * time.Second); ; {
-		runtime.GC()
-		metrics.Read(goal)
-		got := goal[0].Value.Uint64()
-		if got > 2*heap+headroom/2 && got < 2*heap+2*headroom {
-			break
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("with %d MiB live, the next collection is at %d MiB", heap>>20, got>>20)
-		}
-	}
-	runtime.KeepAlive(held)
-}
-
-func TestALargeHeapLeavesTheFileCacheItsRoom(t *testing.T) {
-	for live, want := range map[int64]int64{400: 1000, 1000: 1600, 2000: 3000} {
-		if got := (Resources{Memory: 6400 << 20}).heapGoal(live<<20) >> 20; got != want {
-			t.Errorf("with %d MiB live, the next collection is at %d MiB, want %d", live, got, want)
-		}
-	}
-}
 
 func TestAContainersLimitCountsOnlyBelowTheMachinesMemory(t *testing.T) {
 	none := func() (uint64, error) { return 0, memlimit.ErrNoLimit }

@@ -50,6 +50,9 @@ func (e *Service) Starved() bool { return e.scheduler.Starved() }
 // OnStarved has tell called many times a second while that lasts. It must not block.
 func (e *Service) OnStarved(tell func()) { e.scheduler.OnStarved(tell) }
 
+// NarrowHeavy is that of [sched.Scheduler].
+func (e *Service) NarrowHeavy() (excess int, widen func()) { return e.scheduler.NarrowHeavy() }
+
 // DiskWait is that of [sched.Scheduler].
 func (e *Service) DiskWait(change int) { e.scheduler.DiskWait(change) }
 

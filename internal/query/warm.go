@@ -139,6 +139,7 @@ func (e *Service) fill(ctx context.Context, stores Stores, wishes []totals.Wish,
 	}
 	declared := e.Inventory.Current().Counted()
 	job := sched.Job{Client: totalsClient, Cost: time.Duration(len(wishes)) * wishCost, Rank: 2 * sched.LightCost, Background: background, Tasks: len(wishes)}
+	job.Upkeep = true
 	job.Run = func(i int) error {
 		shard := stores(wishes[i].Shard())
 		if shard != nil {

@@ -15,7 +15,7 @@ func (p *pool) longTasks(j *job) int {
 
 // besideLong returns the job that may share the core of a long task, or nil.
 func (p *pool) besideLong() (first *job) {
-	if p.long == 0 || p.busy-p.long >= p.owner.cores {
+	if p.long == 0 || p.busy-p.long >= p.width {
 		return nil
 	}
 	for _, q := range p.queues {

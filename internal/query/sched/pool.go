@@ -30,8 +30,10 @@ type pool struct {
 	all           fading
 	pruned        time.Time
 	turns         uint64 // counts the tasks that workers have begun
+	width         int    // how many cores it may have
 	busy          int    // tasks that have a core
 	long          int    // those of them that are expected to take long; see long.go
+	quota         quota
 	closed        bool
 	workers       sync.WaitGroup
 }
@@ -61,7 +63,7 @@ type job struct {
 
 // newPool starts the workers. Each calls prepare first.
 func newPool(owner *Scheduler, prepare func()) *pool {
-	p := &pool{owner: owner, users: map[string]fading{}, askers: map[string]fading{}}
+	p := &pool{owner: owner, width: owner.cores, users: map[string]fading{}, askers: map[string]fading{}}
 	p.work.L = &p.mu
 	for range workersEachCore * owner.cores {
 		p.workers.Go(func() {
@@ -157,11 +159,11 @@ const moment = 250 * time.Millisecond
 // next returns the job whose turn it is. A core that is free only while reads wait goes to the job with the fewest tasks
 // under way. One that waits for the disk would otherwise take every worker, and those with cached files wait beside idle cores.
 func (p *pool) next() *job {
-	if j := p.besideLong(); j != nil && p.busy >= p.owner.cores {
+	if j := p.besideLong(); j != nil && p.busy >= p.width {
 		return j
 	}
 	q := p.leastServed()
-	if p.busy >= p.owner.cores && p.owner.reading.Load() > 0 {
+	if p.busy >= p.width && p.owner.reading.Load() > 0 {
 		return p.modestFirst(slices.MinFunc(q.jobs, func(a, b *job) int { return a.running - b.running }))
 	}
 	return p.modestFirst(q.next())
@@ -198,7 +200,7 @@ func (p *pool) behind() time.Duration {
 	return 0
 }
 
-func (p *pool) hasCore() bool { return p.busy < p.owner.cores+int(p.owner.reading.Load()) }
+func (p *pool) hasCore() bool { return p.busy < p.width+int(p.owner.reading.Load()) }
 
 func (p *pool) mayBegin() bool { return len(p.queues) > 0 && (p.hasCore() || p.besideLong() != nil) }
 
@@ -283,6 +285,10 @@ func (p *pool) serve() {
 	for !p.closed || len(p.queues) > 0 {
 		if !p.closed && !p.mayBegin() {
 			p.work.Wait()
+			continue
+		}
+		p.keepQuota()
+		if len(p.queues) == 0 {
 			continue
 		}
 		p.turns++

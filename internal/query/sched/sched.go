@@ -55,6 +55,8 @@ type Job struct {
 	Rank time.Duration
 	// Background is for a job that nobody waits for. It runs only while no other heavy job does.
 	Background bool
+	// Upkeep is for the node's own work. It has a share of the heavy workers, but no light job takes turns with it.
+	Upkeep bool
 	// Since, if set, is when the request that the job is a later part of was admitted. The job takes its turn
 	// from then, and is never refused, since that would waste the earlier parts.
 	Since time.Time

@@ -305,3 +305,24 @@ func TestAJobThatHasHadEnoughEndsButHidesNoFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestBusyAskersLightJobsTakeNoTurnsWithUpkeep(t *testing.T) {
+	for _, upkeep := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(1)
+			defer s.Close()
+			light := Single("asker", time.Millisecond, func() error { time.Sleep(time.Millisecond); return nil })
+			for range 3000 {
+				_ = s.Run(t.Context(), light)
+			}
+			heavy := Job{Client: "node", Upkeep: upkeep, Cost: time.Second, Tasks: 10, Run: func(int) error { time.Sleep(5 * time.Millisecond); return nil }}
+			go func() { _ = s.Run(t.Context(), heavy) }()
+			synctest.Wait()
+			began := time.Now()
+			err := s.Run(t.Context(), light)
+			if waited := time.Since(began) > time.Millisecond; err != nil || waited == upkeep {
+				t.Errorf("beside a job whose Upkeep is %v, it took %v: %v", upkeep, time.Since(began), err)
+			}
+		})
+	}
+}

@@ -101,6 +101,6 @@ func (p *pool) hasOthers(user string, fellows bool) bool {
 	defer p.mu.Unlock()
 	return slices.ContainsFunc(p.queues, func(q *queue) bool {
 		return !q.background && (fellows || q.asker != own) &&
-			slices.ContainsFunc(q.jobs, func(j *job) bool { return j.Client != user && j.Rank > LightCost })
+			slices.ContainsFunc(q.jobs, func(j *job) bool { return j.Client != user && !j.Upkeep && j.Rank > LightCost })
 	})
 }
