@@ -34,18 +34,48 @@ func (op Operation) Each(result, a, b Figures, left []byte) (rounded bool) {
 		}
 		return false
 	}
-	call := operands{operation: op, count: n, left: &left[0]}
+	call := operands{operation: op}
 	if op == Subtracting {
 		b.Least, b.Most, call.negation = b.Most, b.Least, math.Copysign(0, -1)
 	}
-	for i, list := range [...][]float64{result.Values, result.Least, result.Most, a.Values, a.Least, a.Most, b.Values, b.Least, b.Most} {
-		call.lists[i] = &list[:n][0]
-	}
-	call.hasEnds = call.lists[3] != call.lists[4] || call.lists[6] != call.lists[7]
+	call.set(result, a, b, left)
 	return operationKernel(&call)
 }
 
-// operands is a call of [Operation.Each], as the kernel reads it.
+// Orders says whether a figure passes if it is less than another, equal to it, or greater.
+type Orders struct{ Less, Equal, Greater bool }
+
+// Each compares the figures of two columns. A result is that of the first column if it passes, and otherwise failed. Or else, with
+// asBool, it is 1 or 0. The result may have the memory of an operand, but needs three lists.
+//
+// It leaves a result as it was, and sets its bit in left, if an operand is NaN or rounding could have a say.
+func (o Orders) Each(result, a, b Figures, left []byte, asBool bool, failed float64) {
+	left = left[:(len(result.Values)+7)/8]
+	if hasWideVectors && len(left) > 0 {
+		call := operands{orders: [...]byte{-byte(oneIf(o.Less)), -byte(oneIf(o.Equal)), -byte(oneIf(o.Greater))}, asBool: asBool, failed: failed}
+		call.set(result, a, b, left)
+		orderKernel(&call)
+		return
+	}
+	clear(left)
+	for i, x := range a.Values {
+		y, room := b.Values[i], 2*((a.Most[i]-a.Least[i])+(b.Most[i]-b.Least[i]))
+		isLess, isEqual, isGreater := y-x > room, x == y && room == 0, x-y > room
+		switch passes := isLess && o.Less || isEqual && o.Equal || isGreater && o.Greater; {
+		case !isLess && !isEqual && !isGreater:
+			left[i/8] |= 1 << (i % 8)
+		case asBool:
+			v := float64(oneIf(passes))
+			result.Values[i], result.Least[i], result.Most[i] = v, v, v
+		case passes:
+			result.Values[i], result.Least[i], result.Most[i] = x, a.Least[i], a.Most[i]
+		default:
+			result.Values[i] = failed
+		}
+	}
+}
+
+// operands is a call of [Operation.Each] or [Orders.Each], as its kernel reads it.
 type operands struct {
 	lists     [9]*float64
 	left      *byte
@@ -54,4 +84,16 @@ type operands struct {
 	// negation is the sign bit if the second operand is to be negated.
 	negation float64
 	hasEnds  bool
+	// orders has a mask for each of the three.
+	orders [3]byte
+	asBool bool
+	failed float64
+}
+
+func (call *operands) set(result, a, b Figures, left []byte) {
+	call.count, call.left = len(result.Values), &left[0]
+	for i, list := range [...][]float64{result.Values, result.Least, result.Most, a.Values, a.Least, a.Most, b.Values, b.Least, b.Most} {
+		call.lists[i] = &list[:call.count][0]
+	}
+	call.hasEnds = call.lists[3] != call.lists[4] || call.lists[6] != call.lists[7]
 }

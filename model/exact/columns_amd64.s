@@ -22,6 +22,7 @@ WORD64(tolerance, 0x39a0000000000000) // 2^-101
 WORD64(finest, 0x3cf0000000000000) // 2^-48, under half of 10^-14
 WORD64(tiny, 0x30f0000000000000) // 2^-240
 WORD64(huge, 0x4ef0000000000000) // 2^240
+WORD64(unit, 0x3ff0000000000000)
 WORD64(half, 0x3fe0000000000000)
 WORD64(largest, 0x4310000000000000) // 2^50
 WORD64(part, 0x4260000000000000) // 2^39
@@ -301,6 +302,65 @@ most:
 
 	TESTL R10, R10
 	SETNE rounded+8(FP)
+	VZEROUPPER
+	RET
+
+// func orderKernel(call *operands)
+TEXT ·orderKernel(SB), NOSPLIT, $0-8
+	MOVQ         call+0(FP), DI
+	MOVQ         operands_count(DI), CX
+	MOVQ         operands_left(DI), R8
+	VBROADCASTSD operands_failed(DI), Z8
+	XORL         SI, SI
+
+loop:
+	TAIL
+	LOAD(3, Z0)
+	LOAD(4, Z1)
+	LOAD(5, Z2)
+	LOAD(6, Z3)
+	LOAD(7, Z4)
+	LOAD(8, Z5)
+	VSUBPD Z1, Z2, Z6
+	VSUBPD Z4, Z5, Z7
+	VADDPD Z7, Z6, Z6
+	VADDPD Z6, Z6, Z6
+
+	// K2, K3 and K4 become the lanes that are less, equal and greater. K1 has them all, and K2 then those that pass.
+	VSUBPD      Z0, Z3, Z7
+	VCMPPD      GREATER, Z6, Z7, K7, K2
+	VCMPPD      EQUAL, Z3, Z0, K7, K3
+	VCMPPD.BCST EQUAL, zero<>(SB), Z6, K3, K3
+	VSUBPD      Z3, Z0, Z7
+	VCMPPD      GREATER, Z6, Z7, K7, K4
+	KORB        K2, K3, K1
+	KORB        K4, K1, K1
+	KMOVB       (operands_orders+0)(DI), K5
+	KANDB       K5, K2, K2
+	KMOVB       (operands_orders+1)(DI), K5
+	KANDB       K5, K3, K3
+	KMOVB       (operands_orders+2)(DI), K5
+	KANDB       K5, K4, K4
+	KORB        K3, K2, K2
+	KORB        K4, K2, K2
+
+	VBLENDMPD      Z0, Z8, K2, Z0
+	CMPB           operands_asBool(DI), $0
+	JEQ            ruled
+	VBROADCASTSD.Z unit<>(SB), K2, Z0
+	VMOVAPD        Z0, Z1
+	VMOVAPD        Z0, Z2
+
+ruled:
+	STORE(Z0, 0)
+	STORE(Z1, 1)
+	STORE(Z2, 2)
+	KANDNB K7, K1, K1
+	KMOVB  K1, (R8)
+	INCQ   R8
+	ADDQ   $8, SI
+	SUBQ   $8, CX
+	JG     loop
 	VZEROUPPER
 	RET
 

@@ -1,8 +1,10 @@
 package exact
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -84,6 +86,31 @@ func TestAColumnOfSumsHasTheSumOfEachStep(t *testing.T) {
 			if shares[2].At(i).Add(want[i].Neg()).Sign() != 0 || got != figure || side != wanted {
 				t.Fatalf("sum %d of round %d is %v, want %v", i, round, shares[2].At(i).Float(), want[i].Float())
 			}
+		}
+	}
+}
+
+func TestOrdersAreTheSameWithAndWithoutVectors(t *testing.T) {
+	had := hasWideVectors
+	defer func() { hasWideVectors = had }()
+	random := rand.New(rand.NewPCG(5, 6))
+	draw := func(steps int) (f Figures) {
+		for range steps {
+			v, off := []float64{1, 2, 3, math.NaN()}[random.IntN(4)], []float64{0, 0, 0.01, 0.4}[random.IntN(4)]
+			f = Figures{append(f.Values, v), append(f.Least, v-off), append(f.Most, v+off)}
+		}
+		return f
+	}
+	for round := range 320 {
+		steps, orders := 1+round/16, Orders{round&1 != 0, round&2 != 0, round&4 != 0}
+		a, b, seen := draw(steps), draw(steps), map[string]bool{}
+		for _, hasWideVectors = range []bool{false, had} {
+			r, left := Figures{slices.Clone(a.Values), slices.Clone(a.Least), slices.Clone(a.Most)}, make([]byte, 3)
+			orders.Each(r, r, b, left, round&8 != 0, -1)
+			seen[fmt.Sprint(r, left)] = true
+		}
+		if len(seen) != 1 {
+			t.Fatalf("%v of %v and %v gives %v", orders, a, b, seen)
 		}
 	}
 }

@@ -28,7 +28,7 @@ func (c *compiler) aggregation(e *parser.AggregateExpr, s scope) node {
 		return c.windowed(call.Func.Name, call.Args, s, e)
 	}
 	c.prune(e.Expr, by)
-	firstHalf := c.firstHalf(e.Expr, how, by, s.reduced())
+	firstHalf := c.firstHalf(e.Expr, how, by, s.regrouping())
 	parameter := c.columns(cmp.Or[parser.Expr](e.Param, &parser.NumberLiteral{}), s.reduced())
 	return func(at Instants) (vector, error) {
 		parameters, err := parameter(at)
@@ -180,11 +180,13 @@ func (c *compiler) top(e *parser.AggregateExpr, by grouping, s scope) node {
 			return nil, err
 		}
 		groups := all.groups
-		err = c.eachColumn(groups, steps, func(g, step int, column []bounds.Point) {
+		err = c.eachColumn(groups, steps, func(g, step int, column *across) {
 			c.rank(judge, descending, k[0].Points[step], column, step, groups[g])
-			for i := range all.own[g] {
-				p := &groups[g][i].Points[step]
-				p.Presence, p.Missing = column[i].Presence, column[i].Missing
+			for k, i := range column.series {
+				if i < all.own[g] {
+					p := &groups[g][i].Points[step]
+					p.Presence, p.Missing = column.points[k].Presence, column.points[k].Missing
+				}
 			}
 		})
 		for i := range groups {

@@ -309,9 +309,7 @@ func (c *compiler) setOperator(e *parser.BinaryExpr, s scope) node {
 // depend applies op to each point of v, and to one that is there if any matching series of another vector is.
 func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Operator) error {
 	groups, index := by.split(on)
-	there, err := e.reduce(groups, steps, func(_ int, points []bounds.Point, crowds []bounds.Crowd) bounds.Point {
-		return bounds.Aggregation(bounds.Any).Among("", points, crowds)
-	})
+	there, err := e.anyOf(groups, steps)
 	if err != nil {
 		return err
 	}
@@ -328,22 +326,51 @@ func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Oper
 	return e.each(len(v), each, func(i int) {
 		own, found := index[string(by.keyOf(nil, v[i]))]
 		found = found && (!v[i].isUnseen() || v[i].open().And(by.set()).IsEmpty())
+		keepsUsual := op(bounds.Exactly(0), bounds.Exactly(0)).Presence == bounds.Certain
 		for step := range steps {
-			if v[i].presence(step) == bounds.Absent {
+			if v[i].isAbsent(step) {
 				continue
 			}
-			var match bounds.Point
-			if found {
-				match = there[own].Points[step]
-			}
-			for _, j := range met[i] { // these only may match
-				if q := there[j].Points[step]; q.Presence != bounds.Absent && (!found || j != own) {
-					match.Presence, match.Missing = max(match.Presence, bounds.Possible), match.Missing+q.Missing
+			var mayMatch bounds.Point
+			for _, j := range met[i] {
+				if !there[j].isAbsent(step) && (!found || j != own) {
+					mayMatch.Presence, mayMatch.Missing = bounds.Possible, mayMatch.Missing+there[j].at(step).Missing
 				}
 			}
-			v[i].put(step, op(v[i].at(step), match))
+			isUsual := found && there[own].column != nil && there[own].column.IsUsual(step)
+			isClear := mayMatch.Presence == bounds.Absent && (isUsual || !found || there[own].isAbsent(step))
+			switch {
+			case isClear && isUsual == keepsUsual:
+			case isClear:
+				v[i].put(step, bounds.Point{})
+			case found:
+				var match bounds.Point
+				if !there[own].isAbsent(step) {
+					match = there[own].at(step)
+				}
+				match.Presence, match.Missing = max(match.Presence, mayMatch.Presence), match.Missing+mayMatch.Missing
+				v[i].put(step, op(v[i].at(step), match))
+			default:
+				v[i].put(step, op(v[i].at(step), mayMatch))
+			}
 		}
 	})
+}
+
+// anyOf returns, for each group, a series whose points are there if any of the group's is. Their values mean nothing.
+func (e *evaluation) anyOf(groups []vector, steps int) (vector, error) {
+	several := slices.DeleteFunc(slices.Clone(groups), func(group vector) bool { return len(group) == 1 })
+	reduced, err := e.reduce(several, steps, func(_ int, points []bounds.Point, crowds []bounds.Crowd) bounds.Point {
+		return bounds.Aggregation(bounds.Any).Among("", points, crowds)
+	})
+	there := make(vector, len(groups))
+	for i := 0; i < len(groups) && err == nil; i++ {
+		there[i] = groups[i][0]
+		if len(groups[i]) > 1 {
+			there[i], reduced = reduced[0], reduced[1:]
+		}
+	}
+	return there, err
 }
 
 // union is "or". A series that certainly is on the right certainly is in the result, from one side or the other,

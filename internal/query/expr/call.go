@@ -17,22 +17,30 @@ var withScalars = map[string]func(p, a, b bounds.Point) bounds.Point{
 	"round":     func(p, multiple, _ bounds.Point) bounds.Point { return bounds.Round(p, multiple) },
 }
 
-// withUpToTwo gives a function its scalars. One that is left out is 1.
-func withUpToTwo(name string, f func(p, a, b bounds.Point) bounds.Point) pointFunction {
-	f = bounds.Carrying(name, f)
-	return func(p bounds.Point, scalars []bounds.Point) bounds.Point {
-		given := [2]bounds.Point{bounds.Exactly(1), bounds.Exactly(1)}
-		copy(given[:], scalars)
-		return f(p, given[0], given[1])
-	}
+// functionNamed returns the function of some name, given what it makes of bounds that have lost nothing.
+func functionNamed(name string, f func(p, a, b bounds.Point) bounds.Point) pointFunction {
+	return pointFunction{bounds.Carrying(name, f), bounds.QuickFunctions[name]}
 }
 
 // wholeIfTied takes a figure for the nearest whole number if rounding cannot tell them apart.
-func wholeIfTied(p bounds.Point, _ []bounds.Point) bounds.Point {
-	if whole := math.Round(p.Lower); bounds.Ties(p, bounds.Exactly(whole)) {
-		return p.At(whole)
-	}
-	return p
+var wholeIfTied = pointFunction{
+	func(p, _, _ bounds.Point) bounds.Point {
+		if whole := math.Round(p.Lower); bounds.Ties(p, bounds.Exactly(whole)) {
+			return p.At(whole)
+		}
+		return p
+	},
+	func(v, least, most, _, _ float64) (_, _, _ float64) {
+		if least < most && math.Ceil(least) <= most {
+			v = math.NaN()
+		}
+		return v, least, most
+	},
+}
+
+var withoutLosses = pointFunction{
+	func(p, _, _ bounds.Point) bounds.Point { return p.WithoutLosses() },
+	func(v, _, _, _, _ float64) (_, _, _ float64) { return v, v, v },
 }
 
 func (c *compiler) call(e *parser.Call, s scope) node {
@@ -46,12 +54,12 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 			operand = c.filtering(operand, nil, wholeIfTied)
 		}
 		if c.holes == ignoreHoles && bounds.Jumps(name) {
-			operand = c.filtering(operand, nil, func(p bounds.Point, _ []bounds.Point) bounds.Point { return p.WithoutLosses() })
+			operand = c.filtering(operand, nil, withoutLosses)
 		}
-		return c.pointwise(operand, nil, withUpToTwo(name, func(p, _, _ bounds.Point) bounds.Point { return f(p) }))
+		return c.pointwise(operand, nil, functionNamed(name, func(p, _, _ bounds.Point) bounds.Point { return f(p) }))
 	}
 	if f, ok := withScalars[name]; ok {
-		return c.pointwise(c.columns(e.Args[0], s), c.scalars(e.Args[1:], s), withUpToTwo(name, f))
+		return c.pointwise(c.columns(e.Args[0], s), c.scalars(e.Args[1:], s), functionNamed(name, f))
 	}
 	if _, ok := bounds.WindowFunctionNamed(name); ok {
 		return c.windowed(name, e.Args, s, nil)

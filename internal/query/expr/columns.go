@@ -24,6 +24,13 @@ func (s *Series) presence(step int) bounds.Presence {
 	return s.Points[step].Presence
 }
 
+func (s *Series) isAbsent(step int) bool {
+	if s.column != nil {
+		return s.column.IsAbsent(step)
+	}
+	return s.Points[step].Presence == bounds.Absent
+}
+
 // get sets a point to that of a step.
 func (s *Series) get(step int, p *bounds.Point) {
 	if s.column != nil {
@@ -114,4 +121,18 @@ func (e *evaluation) copied(s Series) Series {
 	column.Copy(s.column)
 	s.column = column
 	return s
+}
+
+// certainSteps tells for each step whether the series certainly has a point.
+func (s *Series) certainSteps() []bool {
+	certain := slices.Repeat([]bool{true}, s.steps())
+	for step := range s.Points {
+		certain[step] = s.Points[step].Presence == bounds.Certain
+	}
+	if s.column != nil {
+		for step := range s.column.EachUnusual {
+			certain[step] = s.column.Presence(step) == bounds.Certain
+		}
+	}
+	return certain
 }

@@ -61,6 +61,8 @@ type scope struct {
 	inner bool
 	// tied tells that an operator above needs what the part has lost to rounding, even if holes are ignored.
 	tied bool
+	// regrouped tells that an aggregation comes before any series gets the points that unseen ones may hide.
+	regrouped bool
 	// sampled tells that the part is inside a subquery.
 	sampled bool
 }
@@ -79,6 +81,12 @@ func (s scope) below() scope {
 
 func (s scope) reduced() scope {
 	s.inner = true
+	return s
+}
+
+// regrouping is reduced for the operand of an aggregation.
+func (s scope) regrouping() scope {
+	s.inner, s.regrouped = true, true
 	return s
 }
 
@@ -217,10 +225,10 @@ func (c *compiler) columnsEnding(e parser.Expr, s scope, end ending) node {
 				return nil, err
 			}
 		}
-		if err := c.ruleOut(v); err != nil {
-			return nil, err
+		if !s.regrouped {
+			err = c.ruleOut(v)
 		}
-		if c.team != nil {
+		if err == nil && c.team != nil {
 			err = c.team.Spend(time.Duration(len(v)*(at.Count+labelPoints)) * pointCost / 2)
 		}
 		return v, cmp.Or(err, c.hold(before+c.sharedBytes()+v.bytes()))
@@ -250,9 +258,7 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 		if e.Op != parser.SUB {
 			return c.columns(e.Expr, s)
 		}
-		return c.pointwise(c.columns(e.Expr, s), nil, func(p bounds.Point, _ []bounds.Point) bounds.Point {
-			return bounds.Neg(p)
-		})
+		return c.pointwise(c.columns(e.Expr, s), nil, pointFunction{func(p, _, _ bounds.Point) bounds.Point { return bounds.Neg(p) }, bounds.QuickNeg})
 	case *parser.BinaryExpr:
 		return c.binary(e, s)
 	case *parser.AggregateExpr:
@@ -294,37 +300,35 @@ func (c *compiler) scalars(parameters []parser.Expr, s scope) (nodes []node) {
 	return nodes
 }
 
-// evaluateScalars returns, for each instant, the value of each scalar.
-func evaluateScalars(scalars []node, at Instants) (func(step int) []bounds.Point, error) {
-	n := len(scalars)
-	points := make([]bounds.Point, n*at.Count)
-	for i, scalar := range scalars {
-		v, err := scalar(at)
-		if err != nil {
-			return nil, err
-		}
-		for step := range at.Count {
-			v[0].get(step, &points[step*n+i])
-		}
-	}
-	return func(step int) []bounds.Point { return points[step*n : (step+1)*n] }, nil
+// pointFunction makes a point of another, and of up to two scalars at its instant. One that is left out is 1.
+type pointFunction struct {
+	single func(p, a, b bounds.Point) bounds.Point
+	// quick may be nil.
+	quick bounds.Quick
 }
-
-// pointFunction makes a point of another, and of the values of some scalars at its instant.
-type pointFunction func(p bounds.Point, scalars []bounds.Point) bounds.Point
 
 // filtering is the node of an operator that works on each point by itself, and keeps the metric's name.
 func (c *compiler) filtering(operand node, scalars []node, f pointFunction) node {
 	return func(at Instants) (vector, error) {
-		scalarsAt, err := evaluateScalars(scalars, at)
-		if err != nil {
-			return nil, err
+		var numbers []*bounds.Column
+		for _, scalar := range scalars {
+			v, err := scalar(at)
+			if err != nil {
+				return nil, err
+			}
+			numbers = append(numbers, c.columnOf(&v[0]))
 		}
 		v, err := operand(at)
 		if err != nil {
 			return nil, err
 		}
-		return v, c.update(v, at.Count, func(p bounds.Point, step int) bounds.Point { return f(p, scalarsAt(step)) })
+		return v, c.update(v, at.Count, f.quick, numbers, func(p bounds.Point, step int) bounds.Point {
+			given := [2]bounds.Point{bounds.Exactly(1), bounds.Exactly(1)}
+			for i := range numbers {
+				numbers[i].Get(step, &given[i])
+			}
+			return f.single(p, given[0], given[1])
+		})
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 // histogramQuantile is for classic histograms, whose buckets are series.
 func (c *compiler) histogramQuantile(e *parser.Call, s scope) node {
 	by := grouping{names: []string{labels.BucketLabel}, without: true}
-	return both(c.node(e.Args[0], s.reduced()), c.columns(e.Args[1], s.reduced()), func(share, v vector, steps int) (vector, error) {
+	return both(c.node(e.Args[0], s.reduced()), c.columns(e.Args[1], s.regrouping()), func(share, v vector, steps int) (vector, error) {
 		all := len(v)
 		v = slices.DeleteFunc(v, func(s Series) bool { return math.IsNaN(edgeOf(s)) && !s.open().Has(labels.BucketLabel) })
 		if len(v) < all {
@@ -25,44 +25,46 @@ func (c *compiler) histogramQuantile(e *parser.Call, s scope) node {
 		if err := cmp.Or(err, c.reserve(0, len(g.heads), steps)); err != nil {
 			return nil, err
 		}
-		edges := make([][]edge, len(g.groups))
+		edges := make([][]float64, len(g.groups))
 		for i, group := range g.groups {
-			g.heads[i].Points, edges[i] = make([]bounds.Point, steps), edgesOf(group)
+			g.heads[i].Points, edges[i] = c.absentPoints(steps), sortByEdges(group[:g.own[i]])
 		}
-		return g.heads, c.eachColumn(g.groups, steps, func(group, step int, column []bounds.Point) {
+		return g.heads, c.eachColumn(g.groups, steps, func(group, step int, column *across) {
 			if !g.hasOwn(group, column) {
 				return
 			}
-			const usualBuckets = 24
-			buckets := make([]bounds.Bucket, 0, usualBuckets)
-			for _, e := range edges[group] {
-				if column[e.series].Presence != bounds.Absent {
-					buckets = append(buckets, bounds.Bucket{Edge: e.value, Count: column[e.series]})
-				}
-			}
+			var room [24]bounds.Bucket
 			var crowds []bounds.Crowd
-			if len(edges[group]) < len(column) {
-				_, crowds = g.groups[group].present(step, column)
+			buckets := room[:0]
+			for k, i := range column.series {
+				if g.groups[group][i].isUnseen() {
+					crowds = append(crowds, g.groups[group][i].crowd(step))
+				} else {
+					buckets = append(buckets, bounds.Bucket{Edge: edges[group][i], Count: column.points[k]})
+				}
 			}
 			g.heads[group].Points[step] = bounds.HistogramQuantile(share[0].Points[step], buckets, crowds)
 		})
 	}).then(vector.withoutNames)
 }
 
-// edge is the upper edge of the bucket that a series of a group counts.
-type edge struct {
-	value  float64
-	series int
-}
-
-// edgesOf returns the edges of a group's listed series, in order.
-func edgesOf(group vector) (edges []edge) {
+// sortByEdges orders the listed series of a group by the upper edges of their buckets, and returns the edge of each series.
+func sortByEdges(group vector) []float64 {
+	type bucket struct {
+		edge float64
+		Series
+	}
+	buckets, edges := make([]bucket, len(group)), make([]float64, len(group))
 	for i, s := range group {
+		buckets[i] = bucket{math.Inf(1), s}
 		if !s.isUnseen() {
-			edges = append(edges, edge{edgeOf(s), i})
+			buckets[i].edge = edgeOf(s)
 		}
 	}
-	slices.SortStableFunc(edges, func(a, b edge) int { return cmp.Compare(a.value, b.value) })
+	slices.SortStableFunc(buckets, func(a, b bucket) int { return cmp.Compare(a.edge, b.edge) })
+	for i, b := range buckets {
+		edges[i], group[i] = b.edge, b.Series
+	}
 	return edges
 }
 

@@ -142,14 +142,15 @@ func (e *evaluation) filterOperator(f filter) stepOperator {
 }
 
 // rank lowers the presence of a group's points at one instant to that of being in a top-k. It overwrites their values.
-func (e *evaluation) rank(j judge, descending bool, k bounds.Point, column []bounds.Point, step int, group vector) {
-	var most []float64
-	if group.hasUnseen() {
-		most = make([]float64, len(group))
-		for i := range group {
-			most[i] = group[i].most(step)
+func (e *evaluation) rank(j judge, descending bool, k bounds.Point, at *across, step int, group vector) {
+	column, most := at.points, []float64(nil)
+	if slices.ContainsFunc(at.series, func(i int) bool { return group[i].isUnseen() }) {
+		most = make([]float64, len(column))
+		for place, i := range at.series {
+			most[place] = group[i].most(step)
 		}
 	}
+	tie := func(a, b int) int { return group.tie(at.series[a], at.series[b]) }
 	top := func(points []bounds.Point, see func(bounds.Point) bounds.Point) {
 		for i := range points {
 			if points[i].Presence == bounds.Absent || descending && j == judge(Plain) {
@@ -160,7 +161,7 @@ func (e *evaluation) rank(j judge, descending bool, k bounds.Point, column []bou
 				points[i] = bounds.Neg(points[i])
 			}
 		}
-		bounds.TopAmong(k, points, most, group.tie)
+		bounds.TopAmong(k, points, most, tie)
 	}
 	for i := range column {
 		if column[i].HasLost() {
@@ -228,7 +229,7 @@ func (e *evaluation) certainOnly(v vector) (vector, error) {
 	if len(v) == 0 {
 		return v, nil
 	}
-	err := e.update(v, len(v[0].Points), func(p bounds.Point, step int) bounds.Point {
+	err := e.update(v, len(v[0].Points), nil, nil, func(p bounds.Point, step int) bounds.Point {
 		if p.Presence == bounds.Certain {
 			return p
 		}

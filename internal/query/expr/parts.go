@@ -40,9 +40,9 @@ type order struct {
 	// IsResult tells that the part is the whole expression, so that too many series are refused for good.
 	IsResult bool
 	// These are as in the part's scope and pruning, and in the request.
-	Tied, Pruned, Repeats, Observed, Ties, MustMatch bool
-	Needed, OpenLabels                               []string
-	Lookback                                         int64
+	Tied, Regrouped, Pruned, Repeats, Observed, Ties, MustMatch bool
+	Needed, OpenLabels                                          []string
+	Lookback                                                    int64
 }
 
 // ending is what the replicas do with the series of a part. The zero ending sends them.
@@ -86,7 +86,7 @@ func (c *compiler) partOf(e parser.Expr, s scope, end ending) *part {
 	how := c.prunings[e]
 	p := &part{marks: c.marksOf(e, s), order: &order{
 		Text: e.String(), Ending: end, Whole: c.At, End: c.End, IsResult: e == Unwrap(c.Expr),
-		Tied: s.tied, Pruned: how.pruned, Repeats: how.repeats, Needed: how.needed,
+		Tied: s.tied, Regrouped: s.regrouped, Pruned: how.pruned, Repeats: how.repeats, Needed: how.needed,
 		Observed: c.holes == ignoreHoles, Ties: c.Ties, MustMatch: c.MustMatch, OpenLabels: c.OpenLabels, Lookback: c.Lookback,
 	}}
 	for _, matchers := range parser.ExtractSelectors(e) {

@@ -83,7 +83,7 @@ func (r *remote) newRunner() (*runner, error) {
 	}
 	c.pruneTo(r.parsed, pruning{r.Pruned, r.Needed, r.Repeats})
 	whole := wholeScope
-	whole.tied = r.Tied
+	whole.tied, whole.regrouped = r.Tied, r.Regrouped
 	root := c.columns(r.parsed, whole)
 	for _, l := range c.leaves {
 		if l.plan != nil {
@@ -146,7 +146,7 @@ func (r *remote) Run(ctx context.Context, out []byte, ask points.Asker) ([]byte,
 
 func (r *runner) appendSeries(out []byte, v vector) ([]byte, error) {
 	if r.sieve != nil {
-		v = r.sieve.sift(v)
+		v = r.sift(r.sieve, v)
 	}
 	for i := range v {
 		r.key, r.data = points.AppendKey(r.key[:0], v[i].Labels, v[i].open()), v[i].append(r.data[:0])
@@ -279,6 +279,9 @@ func (s *Series) append(b []byte) []byte {
 func (s *Series) receive(data []byte) error {
 	in := codec.Reader{B: data}
 	s.passing = Variant(in.Sized())
+	if s.column != nil {
+		s.column.Read(&in)
+	}
 	bounds.ReadPoints(&in, s.Points)
 	if !s.isUnseen() {
 		return in.Err()

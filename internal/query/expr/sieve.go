@@ -1,7 +1,7 @@
 package expr
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -10,14 +10,13 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 )
 
-// sieve is the first half of a top-k. It drops the complete points that k others certainly pass, which changes no other's rank.
+// sieve has the bars of a top-k for each group.
 type sieve struct {
 	k     int
 	least bool
 	by    grouping
-	// bars has, for each group and step, the k best values that are certainly reached, the worst first.
-	bars map[string][]float64
-	// room is how many more of those it may keep.
+	bars  map[string]*bounds.Bars
+	// room is how many more values the bars may keep.
 	room int
 	key  []byte
 }
@@ -31,85 +30,66 @@ func newSieve(end ending, steps int) *sieve {
 		return nil
 	}
 	return &sieve{
-		k: end.Top, least: end.Least, by: grouping{end.By.Listed, end.By.AllBut}, bars: map[string][]float64{}, room: max(mostBars, end.Top*steps),
+		k: end.Top, least: end.Least, by: grouping{end.By.Listed, end.By.AllBut}, bars: map[string]*bounds.Bars{}, room: max(mostBars, end.Top*steps),
 	}
 }
 
 // barsOf returns the bars of a series' group. It returns nil for an unseen series, and for a group that has found no room.
-func (s *sieve) barsOf(series *Series) []float64 {
+// Any other series must have a column.
+func (s *sieve) barsOf(series *Series) *bounds.Bars {
 	if series.isUnseen() {
 		return nil
 	}
 	s.key = s.by.key(s.key, series.Labels)
 	bars, n := s.bars[string(s.key)], s.k*series.steps()
 	if bars == nil && n <= s.room {
-		bars = slices.Repeat([]float64{math.Inf(-1)}, n)
+		bars = bounds.NewBars(s.k, s.least, series.steps())
 		s.bars[string(s.key)], s.room = bars, s.room-n
 	}
 	return bars
 }
 
-// span returns the worst and the best that a point may be, where greater is better.
-func (s *sieve) span(p *bounds.Point) (worst, best float64) {
-	worst, best = p.Widest()
-	if s.least {
-		return -best, -worst
-	}
-	return worst, best
-}
-
 // raise lets a series raise the bars.
 func (s *sieve) raise(series *Series) {
 	bars := s.barsOf(series)
-	p := new(bounds.Point)
-	for step := range len(bars) / s.k {
-		series.get(step, p)
-		worst, _ := s.span(p)
-		if p.Presence != bounds.Certain || p.MayBeNaN || worst <= bars[step*s.k] {
-			continue
-		}
-		own, i := bars[step*s.k:][:s.k], 0
-		for ; i+1 < len(own) && own[i+1] < worst; i++ {
-			own[i] = own[i+1]
-		}
-		own[i] = worst
+	if bars != nil {
+		bars.Raise(series.column)
 	}
 }
 
 // drop drops the points of a series that lie below the bars, and tells whether any is left.
 func (s *sieve) drop(series *Series) (isLeft bool) {
 	bars := s.barsOf(series)
-	p := new(bounds.Point)
-	for step := range series.steps() {
-		series.get(step, p)
-		_, best := s.span(p)
-		if p.Presence != bounds.Absent && bars != nil && p.Missing == 0 && best < bars[step*s.k] {
-			*p = bounds.Point{}
-			series.put(step, *p)
-		}
-		isLeft = isLeft || p.Presence != bounds.Absent
+	if bars != nil {
+		bars.Drop(series.column)
 	}
-	return isLeft
+	return series.hasPoint()
 }
 
 // sift returns what is left of some more series.
-func (s *sieve) sift(v vector) vector {
+func (e *evaluation) sift(s *sieve, v vector) vector {
 	for i := range v {
+		e.pack(&v[i])
 		s.raise(&v[i])
 	}
 	return slices.DeleteFunc(v, func(series Series) bool { return !s.drop(&series) })
 }
 
-// contenders returns the rows of a part that have a point which may be in its top-k. Each replica has gone by its own bars.
+// contenders returns the rows of a part with only the points that may be in its top-k. Each replica has gone by its own bars.
 func (e *evaluation) contenders(rows []points.Row, end ending, steps int) (left []points.Row, _ error) {
-	s, series := newSieve(end, steps), Series{Points: make([]bounds.Point, steps)}
+	s, series := newSieve(end, steps), Series{column: e.newColumn(steps)}
 	var builder labels.ScratchBuilder
-	err := e.inRuns(1, 2*len(rows)*(steps/4+labelPoints), func(int, int) error {
+	var data []byte
+	var kept int64
+	err := e.inRuns(1, 2*len(rows)*(steps/8+labelPoints), func(int, int) error {
 		for _, raises := range []bool{true, false} {
 			for _, row := range rows {
 				var open points.Names
 				series.Labels, open = row.Labels(&builder)
 				if !open.IsEmpty() {
+					if raises {
+						left = append(left, row)
+					}
 					continue
 				}
 				err := series.receive(row.Data()[0])
@@ -119,17 +99,12 @@ func (e *evaluation) contenders(rows []points.Row, end ending, steps int) (left 
 				case raises:
 					s.raise(&series)
 				case s.drop(&series):
-					left = append(left, row)
+					data = series.append(data[:0])
+					left, kept = append(left, row.With(slices.Clone(data))), kept+int64(len(data))
 				}
 			}
 		}
 		return nil
 	})
-	for _, row := range rows {
-		_, open := row.Labels(&builder)
-		if !open.IsEmpty() {
-			left = append(left, row)
-		}
-	}
-	return left, err
+	return left, cmp.Or(err, e.holdMore(kept))
 }

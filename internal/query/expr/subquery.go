@@ -20,7 +20,7 @@ const maxChanges = 32
 func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s scope) func(*windows) (vector, error) {
 	paces, above, unshifted := c.paces(e, s), s.when, shift{offset: -s.shift.offset}
 	s.inner, s.shift.offset, s.shift.pinned = true, s.shift.offset+moved.offset, s.shift.pinned || moved.pinned
-	s.sampled = true
+	s.sampled, s.regrouped = true, false
 	s.when = func(whole Instants) (Instants, float64) {
 		at, visits := above(whole)
 		resolution := paces.finest(unshifted.of(at))

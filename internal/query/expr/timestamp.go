@@ -15,7 +15,7 @@ import (
 func (c *compiler) timestamp(operand parser.Expr, clock node, s scope) node {
 	selector, isSelector := Unwrap(operand).(*parser.VectorSelector)
 	if !isSelector {
-		return c.pointwise(c.node(operand, s), []node{clock}, func(p bounds.Point, now []bounds.Point) bounds.Point { return p.At(now[0].Lower) })
+		return c.pointwise(c.node(operand, s), []node{clock}, pointFunction{single: func(p, now, _ bounds.Point) bounds.Point { return p.At(now.Lower) }})
 	}
 	if c.Inventory.Current().Features < placement.DatedFeatures {
 		return c.fail(unsupported("during an upgrade, the function timestamp of a selector", "ask again once every node is upgraded"))

@@ -316,8 +316,8 @@ func checkGuests(points int64) error {
 }
 
 // hasOwn tells whether a group has a point of its own in a column. Otherwise it is among the unseen groups.
-func (g gathering) hasOwn(group int, column []bounds.Point) bool {
-	return slices.ContainsFunc(column[:g.own[group]], func(p bounds.Point) bool { return p.Presence != bounds.Absent })
+func (g gathering) hasOwn(group int, column *across) bool {
+	return len(column.series) > 0 && column.series[0] < g.own[group]
 }
 
 // ruleOut notes, for unseen series with new labels, where a listed one that fits them is certain. They cannot be that one,
@@ -337,10 +337,7 @@ func (e *evaluation) ruleOut(v vector) error {
 		if len(met[i]) == 0 {
 			continue
 		}
-		certain := make([]bool, listed[i].steps())
-		for step := range certain {
-			certain[step] = listed[i].presence(step) == bounds.Certain
-		}
+		certain := listed[i].certainSteps()
 		for _, j := range met[i] {
 			hidden[j].unseen.ruleOut(listed[i].Labels, certain)
 		}

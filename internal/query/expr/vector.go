@@ -27,6 +27,8 @@ const (
 	pointCost = 15 * time.Nanosecond
 	// pointsInTask is about a millisecond of work.
 	pointsInTask = 1 << 16
+	// tasksWanted is into how many tasks less work than that many full ones is cut, so that it does not wait for one core.
+	tasksWanted = 8
 )
 
 func (v vector) exact() bool {
@@ -134,19 +136,26 @@ func (e *evaluation) inRuns(n, points int, do func(from, to int) error) error {
 		}
 		return do(0, n)
 	}
-	length := max(1, pointsInTask/points)
+	length := max(1, min(pointsInTask, max(n*points/tasksWanted, pointsInTask/16))/points)
 	return e.Archive.Run(e.ctx, sched.Job{
 		Client: e.Asker, Cost: pointCost * time.Duration(n*points), Tasks: (n + length - 1) / length,
 		Run: func(task int) error { return do(task*length, min(n, (task+1)*length)) },
 	})
 }
 
-// update replaces each point that is not absent.
-func (e *evaluation) update(v vector, steps int, f func(p bounds.Point, step int) bounds.Point) error {
+// update replaces each point that is not absent, as [bounds.Column.Map] does.
+func (e *evaluation) update(v vector, steps int, quick bounds.Quick, scalars []*bounds.Column, f func(p bounds.Point, step int) bounds.Point) error {
 	return e.each(len(v), steps, func(i int) {
-		for step := range steps {
-			if v[i].presence(step) != bounds.Absent {
-				v[i].put(step, f(v[i].at(step), step))
+		if quick != nil {
+			e.pack(&v[i])
+		}
+		if v[i].column != nil {
+			v[i].column.Map(quick, scalars, f)
+		}
+		for step := range v[i].Points {
+			p := &v[i].Points[step]
+			if p.Presence != bounds.Absent {
+				*p = f(*p, step)
 			}
 		}
 	})
@@ -288,28 +297,39 @@ func (v vector) withoutNames() (vector, error) {
 // fetched once.
 const columnsAtOnce = 4
 
-// columnWork is given the points of a group's series at one instant, absent ones included.
-type columnWork func(group, step int, column []bounds.Point)
+// across is the points that the series of a group have at one instant. None is absent.
+type across struct {
+	points []bounds.Point
+	// series has the index in the group of each point's series, in order.
+	series []int
+}
 
 // eachColumn calls work for every group and instant. The points are copies.
-func (e *evaluation) eachColumn(groups []vector, steps int, work columnWork) error {
+func (e *evaluation) eachColumn(groups []vector, steps int, work func(group, step int, column *across)) error {
 	blocks, series := (steps+columnsAtOnce-1)/columnsAtOnce, 0
 	for _, group := range groups {
 		series += len(group)
 	}
-	return e.inRuns(len(groups)*blocks, min(steps, columnsAtOnce)*series/max(1, len(groups)), func(from, to int) error {
-		var columns []bounds.Point
+	return e.inRuns(len(groups)*blocks, min(steps, columnsAtOnce)*(1+series/max(1, len(groups))), func(from, to int) error {
+		var columns [columnsAtOnce]across
 		for task := from; task < to; task++ {
 			g, first := task/blocks, task%blocks*columnsAtOnce
-			n, width := len(groups[g]), min(columnsAtOnce, steps-first)
-			columns = slices.Grow(columns[:0], n*width)[:n*width]
+			some := columns[:min(columnsAtOnce, steps-first)]
+			for j := range some {
+				some[j] = across{some[j].points[:0], some[j].series[:0]}
+			}
 			for i := range groups[g] {
-				for j := range width {
-					groups[g][i].get(first+j, &columns[j*n+i])
+				s := &groups[g][i]
+				for j := range some {
+					if !s.isAbsent(first + j) {
+						c, n := &some[j], len(some[j].points)
+						c.points, c.series = slices.Grow(c.points, 1)[:n+1], append(c.series, i)
+						s.get(first+j, &c.points[n])
+					}
 				}
 			}
-			for j := range width {
-				work(g, first+j, columns[j*n:(j+1)*n])
+			for j := range some {
+				work(g, first+j, &some[j])
 			}
 		}
 		return nil
@@ -324,22 +344,20 @@ func (e *evaluation) reduce(
 	if err != nil {
 		return nil, err
 	}
-	return v, e.eachColumn(groups, steps, func(group, step int, column []bounds.Point) {
+	return v, e.eachColumn(groups, steps, func(group, step int, column *across) {
 		points, crowds := groups[group].present(step, column)
 		v[group].Points[step] = f(step, points, crowds)
 	})
 }
 
-// present returns the listed points of a column that are not absent, in its memory, and the unseen ones.
-func (v vector) present(step int, column []bounds.Point) (listed []bounds.Point, crowds []bounds.Crowd) {
-	listed = slices.Clip(column)[:0]
-	for i, p := range column {
-		switch {
-		case p.Presence == bounds.Absent:
-		case v[i].isUnseen():
+// present returns the listed points of a column, in its memory, and the unseen ones.
+func (v vector) present(step int, column *across) (listed []bounds.Point, crowds []bounds.Crowd) {
+	listed = slices.Clip(column.points)[:0]
+	for k, i := range column.series {
+		if v[i].isUnseen() {
 			crowds = append(crowds, v[i].crowd(step))
-		default:
-			listed = append(listed, p)
+		} else {
+			listed = append(listed, column.points[k])
 		}
 	}
 	return listed, crowds

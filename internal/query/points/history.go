@@ -14,6 +14,8 @@ import (
 // History is what is known of one series: the readings and holes of a source, or the points of a subquery.
 type History struct {
 	Samples []promql.FPoint
+	// values has just their values, unless they are a subquery's.
+	values []float64
 	// holes are in time order, and apart.
 	holes []hole
 	// terms has the holes of each source, in time order too. They say what a window lacks, unless it is a subquery's.
@@ -31,8 +33,12 @@ type hole struct {
 
 // Cut sets a window to the part of the history in (from, to].
 func (h *History) Cut(w *bounds.Window, from, to int64) {
-	samples := h.Samples[sort.Search(len(h.Samples), func(i int) bool { return h.Samples[i].T > from }):]
-	w.Samples = samples[:sort.Search(len(samples), func(i int) bool { return samples[i].T > to })]
+	first := sort.Search(len(h.Samples), func(i int) bool { return h.Samples[i].T > from })
+	end := sort.Search(len(h.Samples), func(i int) bool { return h.Samples[i].T > to })
+	w.Samples, w.Values = h.Samples[first:end], nil
+	if len(h.values) > 0 {
+		w.Values = h.values[first:end]
+	}
 	if h.points != nil {
 		w.Points, w.Step = h.points[h.upTo(from):h.upTo(to)], h.step
 	}
@@ -87,7 +93,7 @@ func (h *History) upTo(time int64) int {
 
 // Reset empties it, and keeps its memory.
 func (h *History) Reset() {
-	*h = History{Samples: h.Samples[:0], holes: h.holes[:0], terms: h.terms[:0]}
+	*h = History{Samples: h.Samples[:0], values: h.values[:0], holes: h.holes[:0], terms: h.terms[:0]}
 }
 
 // termHoles is the holes of one source, of which there is at least one.

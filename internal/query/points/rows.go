@@ -82,6 +82,9 @@ func (r Row) Labels(b *labels.ScratchBuilder) (_ labels.Labels, open Names) {
 // borrowed returns some bytes as text, for a builder that copies it.
 func borrowed(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
+// With returns the row with other data.
+func (r Row) With(data []byte) Row { return Row{r.key, [][]byte{data}} }
+
 // Key returns bytes that are the same for the rows with the same labels.
 func (r Row) Key() []byte { return r.key }
 

@@ -58,7 +58,7 @@ func (w *Worker) setHistory(times []int64, values []float64) {
 	absent := len(h.holes)
 	for i, t := range times {
 		if scrape.IsKnown(values[i]) {
-			h.Samples = append(h.Samples, promql.FPoint{T: t, F: values[i]})
+			h.Samples, h.values = append(h.Samples, promql.FPoint{T: t, F: values[i]}), append(h.values, values[i])
 		} else if !w.Observed {
 			h.holes = append(h.holes, hole{bounds.Doubt{Point: unknown(w.limits[w.termAt(t)], bounds.Certain, 1), First: t, Last: t, Count: 1}, 1})
 		}

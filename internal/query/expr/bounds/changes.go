@@ -16,11 +16,11 @@ func (c *Caller) ownRounding(f WindowFunction, w *Window, r, parameter Point) Po
 		if len(w.Points) > 0 {
 			c.ranking.setPoints(parameter, w.Points)
 		} else if len(w.Doubts) == 0 && parameter.Known() { // so Prometheus's code has given the value
-			c.ranking.setWindow(parameter, &doubtful{Window: w})
+			c.ranking.setWindow(parameter, &doubtful{Window: w, caller: c})
 		}
 		return c.ranking.interpolated(r)
 	case "stddev_over_time", "stdvar_over_time":
-		return carrySpread(f.name == "stdvar_over_time")(r, w.allPoints(f))
+		return carrySpread(f.name == "stdvar_over_time")(r, c.allPoints(f, w))
 	case "changes", "resets":
 		if len(w.Doubts) == 0 && len(w.Points) > 0 {
 			steps := f.bound(&doubtful{Window: w, all: Exactly(0), caller: c})
@@ -38,11 +38,13 @@ func (c *Caller) ownRounding(f WindowFunction, w *Window, r, parameter Point) Po
 	return r
 }
 
-func (w *Window) allPoints(f WindowFunction) []Point {
+func (c *Caller) allPoints(f WindowFunction, w *Window) []Point {
 	if len(w.Points) > 0 {
 		return w.Points
 	}
-	return new(w.doubtful(f)).points()
+	d := w.doubtful(f)
+	d.caller = c
+	return d.points()
 }
 
 // corrected returns the point with the bounds and the losses of another, if those are finite.

@@ -3,11 +3,10 @@ package bounds
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
@@ -90,6 +89,9 @@ func (c *Column) EachUnusual(yield func(step int) bool) {
 		}
 	}
 }
+
+// IsUsual tells whether the point of a step is.
+func (c *Column) IsUsual(step int) bool { return c.values[step] == c.values[step] }
 
 // IsAbsent tells whether the point of a step is.
 func (c *Column) IsAbsent(step int) bool { return math.Float64bits(c.values[step]) == absentBits }
@@ -255,94 +257,37 @@ func (c *Column) DropLosses() {
 	}
 }
 
+// Read undoes [Column.Append].
+func (c *Column) Read(r *codec.Reader) {
+	c.lost, c.odd = false, c.odd[:0]
+	vector.Fill(c.values, absent)
+	var p [1]Point
+	for step := 0; step < len(c.values); step++ {
+		if len(r.B) >= 8 && step+8 <= len(c.values) && binary.LittleEndian.Uint64(r.B) == 0 {
+			r.B, step = r.B[8:], step+7
+			continue
+		}
+		ReadPoints(r, p[:])
+		c.Put(step, &p[0])
+	}
+}
+
 // Append is [AppendPoints] for a column.
 func (c *Column) Append(b []byte) []byte {
 	b = slices.Grow(b, 11*len(c.values))
 	var p Point
 	for step, v := range c.values {
-		if v == v && !c.lost {
+		switch {
+		case v == v && !c.lost:
 			b = binary.LittleEndian.AppendUint64(append(b, byte(Certain)), math.Float64bits(v))
-		} else {
+		case c.IsAbsent(step):
+			b = append(b, byte(Absent))
+		default:
 			c.Get(step, &p)
 			b = p.appendQuickly(b)
 		}
 	}
 	return b
-}
-
-// Columnwise is an operator on the usual points of two columns. The result has the memory of one of them. It sets a bit in left for each
-// step that it leaves as it was, and tells whether it has set widest bounds that differ from their values.
-type Columnwise func(result, a, b exact.Figures, left []byte) (lost bool)
-
-// Arithmetic holds the operators of [Operators] that work on columns too.
-var Arithmetic = map[string]Columnwise{
-	"+": exact.Adding.Each, "-": exact.Subtracting.Each, "*": exact.Multiplying.Each, "/": exact.Dividing.Each,
-}
-
-// Flipped returns the operator with its operands swapped. It may be nil.
-func (f Columnwise) Flipped() Columnwise {
-	if f == nil {
-		return nil
-	}
-	return func(result, a, b exact.Figures, left []byte) bool { return f(result, b, a, left) }
-}
-
-// Combine sets each point to what an operator makes of it and of another column's, if both are there. The operator has a way for single
-// points, and may have one for columns.
-func (c *Column) Combine(other *Column, quick Columnwise, single func(a, b Point, step int) Point) {
-	before, steps := *c, len(c.values)
-	room := leftRooms.Get().(*[]byte)
-	defer leftRooms.Put(room)
-	left := buffers.Sized(*room, (steps+7)/8)
-	*room = left
-	if quick == nil {
-		for i := range left {
-			left[i] = byte(1<<min(steps-8*i, 8) - 1)
-		}
-	} else {
-		c.lost = quick(exact.Figures{Values: c.values, Least: c.least, Most: c.most}, c.figures(0, steps), other.figures(0, steps), left) || c.lost
-	}
-	for i, some := range left {
-		for ; some != 0; some &= some - 1 {
-			step := 8*i + bits.TrailingZeros8(some)
-			if c.IsAbsent(step) || other.IsAbsent(step) {
-				c.values[step] = absent
-			} else {
-				c.Put(step, new(single(before.At(step), other.At(step), step)))
-			}
-		}
-	}
-}
-
-var leftRooms = sync.Pool{New: func() any { return new([]byte) }}
-
-// OnColumns returns the way of [Comparison.Filter], or else of [Comparison.Bool], for columns. It leaves the steps at which rounding
-// could have a say, so it also holds for a comparison that takes ties for equal.
-func (c Comparison) OnColumns(returnsBool bool) Columnwise {
-	passing := [...]uint64{-oneIf(c.equal), -oneIf(c.less), -oneIf(c.greater), 0}
-	return func(result, a, b exact.Figures, left []byte) bool {
-		clear(left)
-		isPlain := &a.Least[0] == &a.Most[0] && &b.Least[0] == &b.Most[0]
-		for i, x := range a.Values {
-			y, room := b.Values[i], 0.0
-			if !isPlain {
-				room = 2 * ((a.Most[i] - a.Least[i]) + (b.Most[i] - b.Least[i]))
-			}
-			order := oneIf(y-x > room) | oneIf(x-y > room)<<1
-			if order|oneIf(x == y)&oneIf(room == 0) == 0 {
-				left[i/8] |= 1 << (i % 8)
-				continue
-			}
-			passes := passing[order&3]
-			if returnsBool {
-				v := math.Float64frombits(math.Float64bits(1) & passes)
-				result.Values[i], result.Least[i], result.Most[i] = v, v, v
-			} else {
-				result.Values[i], result.Least[i], result.Most[i] = math.Float64frombits(math.Float64bits(x)&passes|absentBits&^passes), a.Least[i], a.Most[i]
-			}
-		}
-		return !returnsBool && &a.Least[0] != &a.Most[0]
-	}
 }
 
 // oneIf compiles to no branch.

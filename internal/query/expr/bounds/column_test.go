@@ -96,6 +96,52 @@ func TestAnOperatorOnColumnsGivesWhatItDoesOnEachPoint(t *testing.T) {
 	}
 }
 
+func TestAQuickFunctionGivesWhatItsWayForSinglePointsDoes(t *testing.T) {
+	singles := map[string]function{
+		"clamp": Clamp, "clamp_min": func(p, a, _ Point) Point { return ClampMin(p, a) }, "clamp_max": func(p, a, _ Point) Point { return ClampMax(p, a) },
+		"round": func(p, a, _ Point) Point { return Round(p, a) },
+	}
+	for name, quick := range QuickFunctions {
+		if singles[name] == nil {
+			singles[name] = func(p, _, _ Point) Point { return Functions[name](p) }
+		}
+		random, single, slow := rand.New(rand.NewPCG(5, 6)), Carrying(name, singles[name]), 0
+		for range 500 {
+			points := drawColumn(random, 40, false)
+			a := slices.Repeat([]Point{Exactly([]float64{1, 0.1, 0.25, 5, -3, 0}[random.IntN(6)])}, 40)
+			b, column := slices.Repeat([]Point{Exactly(float64(random.IntN(20)))}, 40), packed(points)
+			if Functions[name] != nil {
+				a = slices.Repeat([]Point{Exactly(1)}, 40)
+				b = a
+			}
+			column.Map(quick, []*Column{packed(a), packed(b)}, func(p Point, step int) Point {
+				slow++
+				return single(p, a[step], b[step])
+			})
+			for step, got := range spreadOut(column) {
+				if want := single(points[step], a[step], b[step]); points[step].Presence != Absent && !areSame(got, want) {
+					t.Fatalf("%s of %v, %v and %v is %v, want %v", name, points[step], a[step], b[step], got, want)
+				}
+			}
+		}
+		if slow > 500*40*2/3 {
+			t.Errorf("%s left %d points", name, slow)
+		}
+	}
+}
+
+func TestAColumnComesBackFromItsBytes(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	for range 200 {
+		points := append(drawColumn(random, 1+random.IntN(20), false), make([]Point, random.IntN(20))...)
+		bytes, read := packed(points).Append(nil), packed(drawColumn(random, len(points), false))
+		read.Read(&codec.Reader{B: append(bytes, make([]byte, 8)...)})
+		if !slices.Equal(bytes, AppendPoints(nil, points)) || !slices.EqualFunc(spreadOut(read), points, areSame) {
+			t.Fatalf("%v comes back as %v", points, spreadOut(read))
+		}
+	}
+}
+
 // inHalves aggregates some series as the replicas and the asked node do.
 func inHalves(t *testing.T, how Aggregator, series [][]Point, random *rand.Rand) *Halves {
 	var shares [3]Halves

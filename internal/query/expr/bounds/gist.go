@@ -8,7 +8,7 @@ import (
 
 // SetGist gives a window its exact samples as a gist. Only a function that takes that kind may be called on it.
 func (w *Window) SetGist(d *gist.Gist) {
-	w.gist = *d
+	w.gist, w.Values = *d, nil
 	w.Samples = append(w.Samples[:0], promql.FPoint{T: d.FirstAt, F: d.First}, promql.FPoint{T: d.LastAt, F: d.Last})
 	w.Samples = w.Samples[:min(d.Count, 2)]
 }

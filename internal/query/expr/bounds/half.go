@@ -115,9 +115,6 @@ func (h *half) addSpelled(p *Point) {
 // isCertainNumber tells whether a point certainly is there, and is a number.
 func (p *Point) isCertainNumber() bool { return p.Presence == Certain && !p.MayBeNaN }
 
-// Widest returns the bounds of a point with all that it has lost.
-func (p *Point) Widest() (least, most float64) { return p.widestBounds() }
-
 // liesFarBelow tells that a point is less than another whatever both have lost. It has no branch, since losses come at random.
 func (p *Point) liesFarBelow(q *Point) bool {
 	return q.Lower-p.Upper > 2*((p.most-p.least)+(q.most-q.least))

@@ -32,14 +32,17 @@ type Halves struct {
 	sheets sheets
 	odd    sparse[half]
 
-	spare  *Column
-	usual  usualPoints
-	points []Point
+	spare *Column
+	// usual has the points of some steps in a row, of which the first is one before gathered.
+	usual    [stepsTogether]usualPoints
+	gathered int
+	floats   []float64
+	points   []Point
 }
 
 // Reset makes it the halves of no point. It keeps its own memory, and lets go of what it has shared.
 func (h *Halves) Reset(how Aggregator, steps int) {
-	h.how, h.sheets = how, sheets{}
+	h.how, h.sheets, h.gathered = how, sheets{}, 0
 	h.totals.reset(steps)
 	h.odd.reset(steps)
 	if !how.picks() {
@@ -173,11 +176,11 @@ func (h *Halves) Receive(data []byte, first int) error {
 
 func (h *Halves) receiveBest(r *codec.Reader) {
 	lost := r.Byte() != 0
-	h.usual.values = buffers.Sized(h.usual.values, ColumnFloats*h.Steps())
-	other := ColumnIn(h.usual.values)
+	h.floats = buffers.Sized(h.floats, ColumnFloats*h.Steps())
+	other := ColumnIn(h.floats)
 	other.lost = lost
-	for i := range h.usual.values[:h.Steps()*(1+2*int(oneIf(lost)))] {
-		h.usual.values[i] = ReadFloat(r)
+	for i := range h.floats[:h.Steps()*(1+2*int(oneIf(lost)))] {
+		h.floats[i] = ReadFloat(r)
 	}
 	h.keepBest(other.figures(0, h.Steps()), lost)
 }
@@ -194,13 +197,17 @@ func (h *Halves) Most(step int) float64 {
 	return own.most
 }
 
-// Finish sets a point to the aggregation of a step that is not empty, which it may change. Only a quantile takes the parameter.
+// Finish sets a point to the aggregation of a step that is not empty, once. Nothing may be added after that. Only a quantile takes the parameter.
 func (h *Halves) Finish(p *Point, step int, parameter *Point) {
 	odd, hasUsual := h.odd.find(step), h.totals.counts[step] > 0
 	switch {
 	case h.how.Spells():
-		h.sheets.gather(&h.usual, step, int(h.totals.counts[step]))
-		*p = h.finishSpelled(odd, *parameter)
+		first := step - step%stepsTogether
+		if h.gathered != first+1 {
+			h.sheets.gather(h.usual[:min(stepsTogether, h.Steps()-first)], first, h.totals.counts)
+			h.gathered = first + 1
+		}
+		*p = h.finishSpelled(&h.usual[step-first], odd, *parameter)
 		return
 	case !hasUsual:
 	case h.how.picks():
@@ -222,10 +229,10 @@ func (h *Halves) Finish(p *Point, step int, parameter *Point) {
 	}
 }
 
-// finishSpelled takes the usual points in hand, and those of a half, which may be nil.
-func (h *Halves) finishSpelled(odd *half, parameter Point) Point {
+// finishSpelled takes the usual points of a step, and its half, which may be nil.
+func (h *Halves) finishSpelled(usual *usualPoints, odd *half, parameter Point) Point {
 	var crowds []Crowd
-	usual, points := &h.usual, h.points[:0]
+	points := h.points[:0]
 	if odd != nil && odd.spelled != nil {
 		points, crowds = odd.spelledPoints(points), odd.spelled.crowds
 	}

@@ -181,7 +181,7 @@ func (p Point) widest() Point {
 func addUp(a, b float64) float64 {
 	sum, lost := exact.TwoSum(a, b)
 	if lost > 0 {
-		return math.Nextafter(sum, inf)
+		return stepped(sum, exact.Above)
 	}
 	return sum
 }

@@ -125,26 +125,38 @@ type usualPoints struct {
 	reach int
 }
 
-// gather sets the points of a step, of which there are so many at most.
-func (s *sheets) gather(u *usualPoints, step, count int) {
-	values, ways, n := buffers.Sized(u.values, count+1), u.ways[:0], 0
-	if s.reach > 0 {
-		ways = buffers.Sized(ways, count+1)
-		clear(ways)
+// stepsTogether is how many values of a row fill a line of the processor's cache.
+const stepsTogether = 8
+
+// gather sets the points of some steps from one on, given how many each has at most.
+func (s *sheets) gather(all []usualPoints, first int, counts []int32) {
+	var taken [stepsTogether]int
+	for k := range all {
+		u := &all[k]
+		*u = usualPoints{buffers.Sized(u.values, int(counts[first+k])+1), u.ways[:0], s.reach}
+		if s.reach > 0 {
+			u.ways = buffers.Sized(u.ways, len(u.values))
+			clear(u.ways)
+		}
 	}
 	for i := range s.all {
 		own := &s.all[i]
-		size, at, hasWays := own.rowBytes(), own.first+step, own.rounded && s.reach > 0
-		for row := own.bytes; len(row) > 0 && n < len(values); row = row[size:] {
-			v := math.Float64frombits(binary.LittleEndian.Uint64(row[8*at:]))
-			if hasWays {
-				ways[n] = [2]int8{int8(row[8*own.steps+2*at]), int8(row[8*own.steps+2*at+1])}
+		size, at, hasWays := own.rowBytes(), own.first+first, own.rounded && s.reach > 0
+		for row := own.bytes; len(row) > 0; row = row[size:] {
+			for k := range all {
+				u, v := &all[k], math.Float64frombits(binary.LittleEndian.Uint64(row[8*(at+k):]))
+				n := min(taken[k], len(u.values)-1)
+				if hasWays {
+					ways := row[8*own.steps+2*(at+k):]
+					u.ways[n] = [2]int8{int8(ways[0]), int8(ways[1])}
+				}
+				u.values[n], taken[k] = v, n+int(oneIf(v == v))
 			}
-			values[n] = v
-			n += int(oneIf(v == v))
 		}
 	}
-	*u = usualPoints{values[:n], ways, s.reach}
+	for k := range all {
+		all[k].values = all[k].values[:taken[k]]
+	}
 }
 
 func (u *usualPoints) widest(i int) (least, most float64) {

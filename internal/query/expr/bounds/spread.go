@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -17,8 +18,10 @@ import (
 func deviation(points []Point) Point { return Functions["sqrt"](variance(points)) }
 
 func variance(points []Point) Point {
-	var s scatter
-	certain, values := 0.0, make([]float64, 0, len(points))
+	s := scatters.Get().(*scatter)
+	defer scatters.Put(s)
+	*s = scatter{values: slices.Grow(s.values[:0], len(points)), others: s.others[:0]}
+	certain, values := 0.0, s.values
 	for _, p := range points {
 		if p.Presence == Certain {
 			certain++
@@ -39,8 +42,13 @@ func variance(points []Point) Point {
 	if len(s.others) == 0 || s.squares != s.squares {
 		return all.At(s.squares / n)
 	}
-	lower, half := s.leastSquares(nearer)/n, (all.Upper-all.Lower)/2
-	upper := s.leastSquares(further) / max(certain, 1)
+	lower, upper, half := s.squares/n, inf, (all.Upper-all.Lower)/2
+	if certain > s.count {
+		lower = s.leastSquares(nearer) / n
+	}
+	if half < inf {
+		upper = s.leastSquares(further) / max(certain, 1)
+	}
 	if lower != lower {
 		lower = 0
 	}
@@ -77,7 +85,10 @@ func scatterOf(values []float64) (mean, squares float64) {
 type scatter struct {
 	count, mean, squares float64
 	others               []Point
+	values               []float64 // of the exact points
 }
+
+var scatters = sync.Pool{New: func() any { return new(scatter) }}
 
 // placing returns where a point counts, given the centre.
 type placing func(p *Point, centre float64) float64
@@ -133,11 +144,13 @@ func (s *scatter) about(centre float64, place placing) (squares, pull float64) {
 // carrySpread gives a variance, or else a deviation, what it loses by itself, and what its points have lost.
 func carrySpread(squared bool) carrier {
 	return func(r Point, points []Point) Point {
-		all := Aggregation(hull).ofWidest(points)
+		all := hullWithLosses(points).widest()
 		size, isRound, doubts := all.magnitude(), r.isRound() && all.magnitude() < 0x1p23, 0
-		for _, p := range points {
+		for i := range points {
+			p := &points[i]
 			if p.Presence == Certain { // the others are no further from it than the spread allows
-				size = min(size, p.widest().magnitude())
+				least, most := p.widestBounds()
+				size = min(size, max(math.Abs(least), math.Abs(most)))
 			}
 			if p.Presence != Absent && !p.exact() {
 				doubts++
@@ -147,7 +160,14 @@ func carrySpread(squared bool) carrier {
 		if isRound && doubts == 0 && (!finite(r.Lower) || isSpreadOf(points, r.Lower, squared)) {
 			return r
 		}
-		return r.spreadWithin(Aggregation(deviation).ofWidest(points), all, size, len(points), doubts, squared)
+		wide := r
+		switch {
+		case doubts == 0 || r.Known() || anyLost(points):
+			wide = Aggregation(deviation).ofWidest(points)
+		case squared:
+			wide = Functions["sqrt"](r)
+		}
+		return r.spreadWithin(wide, all, size, len(points), doubts, squared)
 	}
 }
 

@@ -128,6 +128,14 @@ func (t *terms) addOdd(lower, upper float64, mayBeNaN bool) {
 		t.mayBeNaN = t.mayBeNaN || mayBeNaN
 		return
 	}
+	if t.oddLower == 0 && t.oddUpper == 0 && !t.mayBeNaN && lower < upper {
+		t.oddLower, t.oddUpper, t.mayBeNaN = lower, upper, mayBeNaN
+		return
+	}
+	if t.oddLower == -inf && t.oddUpper == inf && lower == -inf && upper == inf {
+		t.mayBeNaN = true
+		return
+	}
 	sum := Add(t.shape(), Point{Lower: lower, Upper: upper, Flags: Flags{MayBeNaN: mayBeNaN}})
 	t.oddLower, t.oddUpper, t.mayBeNaN = sum.Lower, sum.Upper, sum.MayBeNaN
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -19,7 +20,9 @@ type Window struct {
 	From, To int64
 	// Samples are certainly there, and exact. They are in time order.
 	Samples []promql.FPoint
-	Doubts  []Doubt
+	// Values, unless it is nil, has just their values, which are finite.
+	Values []float64
+	Doubts []Doubt
 	// Missing is the most readings that the window can lack.
 	Missing int64
 	// Ties makes no change or reset of a step between two points that tie; see [Ties].
@@ -138,6 +141,7 @@ type Caller struct {
 	times     []int64
 	boxes     []box
 	points    []Point
+	spelled   []Point
 	doubtful  doubtful
 	sweep     Sweep
 	ranking   ranking
@@ -245,7 +249,16 @@ func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 func (w *Window) doubtful(f WindowFunction) doubtful {
 	d := doubtful{Window: w}
 	least, most := inf, -inf
-	for _, s := range w.Samples {
+	samples := w.Samples
+	if len(w.Values) > 0 {
+		least, most = vector.Extremes(w.Values)
+		if least != 0 && most != 0 { // or else the sign of 0 matters
+			samples = nil
+		} else {
+			least, most = inf, -inf
+		}
+	}
+	for _, s := range samples {
 		if !(s.F >= least && s.F <= most) || s.F == 0 && math.Signbit(s.F) != math.Signbit(least) {
 			least, most = min(least, s.F), max(most, s.F)
 		}
@@ -323,16 +336,17 @@ func (w *doubtful) prediction() Point { return w.regression(nil, true) }
 // mostSpelled bounds the memory for a hole's slots, which are very many if its source's period is fine.
 const mostSpelled = 1 << 10
 
-// points lists the samples, in no order. Two points that may be anything stand for a long hole's window.
+// points lists the samples, in no order and until its next call. Two points that may be anything stand for a long hole's window.
 func (w *doubtful) points() []Point {
 	if w.isTooLong() {
 		return []Point{w.all, w.all}
 	}
-	points := make([]Point, 0, len(w.Samples)+int(w.doubted))
-	for _, s := range w.Samples {
-		points = append(points, Exactly(s.F))
+	points := buffers.Sized(w.caller.spelled, len(w.Samples))
+	for i, s := range w.Samples {
+		points[i] = Exactly(s.F)
 	}
-	return w.appendDoubts(points)
+	w.caller.spelled = w.appendDoubts(points)
+	return w.caller.spelled
 }
 
 func (w *doubtful) isTooLong() bool {

@@ -1,0 +1,187 @@
+package bounds
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// This file has the operators and functions on columns. Each takes the usual points by itself, and gives them what its way for single
+// points would. It leaves the rest to that.
+
+// Columnwise is an operator on the usual points of two columns. The result has the memory of one of them. It sets a bit in left for each
+// step that it leaves as it was, and tells whether it has set widest bounds that differ from their values.
+type Columnwise func(result, a, b exact.Figures, left []byte) (lost bool)
+
+// Arithmetic holds the operators of [Operators] that work on columns too.
+var Arithmetic = map[string]Columnwise{
+	"+": exact.Adding.Each, "-": exact.Subtracting.Each, "*": multiplyColumns, "/": exact.Dividing.Each,
+}
+
+// multiplyColumns spares a join that only brings labels its products with 1.
+func multiplyColumns(result, a, b exact.Figures, left []byte) (lost bool) {
+	if isRounded(b) || slices.ContainsFunc(b.Values, func(v float64) bool { return v != 1 && v == v }) {
+		return exact.Multiplying.Each(result, a, b, left)
+	}
+	return Comparison{true, true, true}.OnColumns(false)(result, a, b, left)
+}
+
+func isRounded(f exact.Figures) bool { return &f.Least[0] != &f.Most[0] }
+
+// Flipped returns the operator with its operands swapped. It may be nil.
+func (f Columnwise) Flipped() Columnwise {
+	if f == nil {
+		return nil
+	}
+	return func(result, a, b exact.Figures, left []byte) bool { return f(result, b, a, left) }
+}
+
+// Combine sets each point to what an operator makes of it and of another column's, if both are there. The operator has a way for single
+// points, and may have one for columns.
+func (c *Column) Combine(other *Column, quick Columnwise, single func(a, b Point, step int) Point) {
+	before, steps := *c, len(c.values)
+	room := leftRooms.Get().(*[]byte)
+	defer leftRooms.Put(room)
+	left := buffers.Sized(*room, (steps+7)/8)
+	*room = left
+	if quick == nil {
+		for i := range left {
+			left[i] = byte(1<<min(steps-8*i, 8) - 1)
+		}
+	} else {
+		c.lost = quick(exact.Figures{Values: c.values, Least: c.least, Most: c.most}, c.figures(0, steps), other.figures(0, steps), left) || c.lost
+	}
+	for i, some := range left {
+		for ; some != 0; some &= some - 1 {
+			step := 8*i + bits.TrailingZeros8(some)
+			if c.IsAbsent(step) || other.IsAbsent(step) {
+				c.values[step] = absent
+			} else {
+				c.Put(step, new(single(before.At(step), other.At(step), step)))
+			}
+		}
+	}
+}
+
+var leftRooms = sync.Pool{New: func() any { return new([]byte) }}
+
+// OnColumns returns the way of [Comparison.Filter], or else of [Comparison.Bool], for columns. It leaves the steps at which rounding
+// could have a say, so it also holds for a comparison that takes ties for equal.
+func (c Comparison) OnColumns(returnsBool bool) Columnwise {
+	return func(result, a, b exact.Figures, left []byte) bool {
+		exact.Orders{Less: c.less, Equal: c.equal, Greater: c.greater}.Each(result, a, b, left, returnsBool, absent)
+		return !returnsBool && isRounded(a)
+	}
+}
+
+// Quick is a function of a usual point, given as its value and its widest bounds, and of up to two numbers that have lost nothing.
+// It gives the result in the same form, or NaN.
+type Quick func(v, least, most, a, b float64) (_, _, _ float64)
+
+// Map replaces each point that is not absent by a function of it and of up to two scalars. One that is left out is 1. The function has a
+// way for single points, and may have a quick one.
+func (c *Column) Map(quick Quick, scalars []*Column, single func(p Point, step int) Point) {
+	if slices.ContainsFunc(scalars, func(scalar *Column) bool { return scalar.lost }) {
+		quick = nil
+	}
+	numbers := [2]float64{1, 1}
+	for step, v := range c.values {
+		for i, scalar := range scalars {
+			numbers[i] = scalar.values[step]
+		}
+		if quick != nil && v+numbers[0]+numbers[1] == v+numbers[0]+numbers[1] {
+			least, most := v, v
+			if c.lost {
+				least, most = c.least[step], c.most[step]
+			}
+			v, least, most = quick(v, least, most, numbers[0], numbers[1])
+			if c.putUsual(step, v, least, most) {
+				continue
+			}
+		}
+		if !c.IsAbsent(step) {
+			c.Put(step, new(single(c.At(step), step)))
+		}
+	}
+}
+
+// putUsual sets the point of a step to a value with its widest bounds, if that is usual, and tells whether it is.
+func (c *Column) putUsual(step int, v, least, most float64) bool {
+	size := math.Abs(v)
+	if !isUsualValue(v) || least != most && !(size < 0x1p500 && size > 0x1p-500 && most-least < size/2) {
+		return false
+	}
+	if c.lost || least != most {
+		c.beginLosses()
+		c.least[step], c.most[step] = least, most
+	}
+	c.values[step] = v
+	return true
+}
+
+// QuickNeg is the quick way of [Neg].
+func QuickNeg(v, least, most, _, _ float64) (_, _, _ float64) { return -v, -most, -least }
+
+// QuickFunctions holds the quick ways of the functions that [Carrying] returns, by name.
+var QuickFunctions = map[string]Quick{
+	"abs": func(v, least, most, _, _ float64) (_, _, _ float64) {
+		return math.Abs(v), min(math.Abs(least), math.Abs(most)), max(math.Abs(least), math.Abs(most))
+	},
+	"clamp_min": func(v, least, most, a, _ float64) (_, _, _ float64) { return max(v, a), max(least, a), max(most, a) },
+	"clamp_max": func(v, least, most, a, _ float64) (_, _, _ float64) { return min(v, a), min(least, a), min(most, a) },
+	"clamp": func(v, least, most, a, b float64) (_, _, _ float64) {
+		if b < a {
+			return nan, 0, 0
+		}
+		return max(min(v, b), a), max(min(least, b), a), max(min(most, b), a)
+	},
+	"ceil": quickStep(math.Ceil), "floor": quickStep(math.Floor), "sgn": quickStep(sign), "round": quickRound,
+	"sqrt": quickRise(math.Sqrt), "exp": quickRise(math.Exp), "ln": quickRise(math.Log), "log2": quickRise(math.Log2), "log10": quickRise(math.Log10),
+}
+
+// quickStep leaves the points beside a jump.
+func quickStep(f func(float64) float64) Quick {
+	return func(_, least, most, _, _ float64) (_, _, _ float64) {
+		v := f(least)
+		if v != f(most) {
+			v = nan
+		}
+		return v, v, v
+	}
+}
+
+func quickRound(v, least, most, multiple, _ float64) (_, _, _ float64) {
+	inverse := 1 / multiple
+	shifted := float64(v*inverse) + 0.5
+	count := math.Floor(shifted)
+	room := 0x1p-16 + float64((most-least)*inverse)
+	if !(multiple > 0x1p-500 && multiple < 0x1p500 && math.Abs(count) < 0x1p29 && shifted-count > room && shifted-count < 1-room) {
+		return nan, 0, 0
+	}
+	return count / inverse, count / inverse, count / inverse
+}
+
+// quickRise is [smooth] for a function that rises from 0 on. It leaves the results that lie near a round figure.
+func quickRise(f func(float64) float64) Quick {
+	return func(v, least, most, _, _ float64) (_, _, _ float64) {
+		least, most = lastDigitsAround(least, most)
+		least, most = f(least), f(most)
+		least, most = lastDigitsAround(min(least, most), max(least, most))
+		result := f(v)
+		if !(v > 0x1p-500) || !(math.Ceil(least*1024) > most*1024) || isRound(result) {
+			return nan, 0, 0
+		}
+		return result, min(least, result), max(most, result)
+	}
+}
+
+// lastDigitsAround returns the widest bounds that [Point.approximate] gives two figures other than 0.
+func lastDigitsAround(lower, upper float64) (least, most float64) {
+	below, _ := lastDigits(lower)
+	_, above := lastDigits(upper)
+	return 0 - addUp(-lower, below), addUp(upper, above)
+}
