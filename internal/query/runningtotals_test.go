@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/fulltest"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/totals"
@@ -34,7 +36,11 @@ type twoWays struct {
 }
 
 func newTwoWays(t *testing.T, seed uint64) *twoWays {
-	w := &twoWays{testCluster: newCluster(t, 3), plain: newCluster(t, 3), rng: rand.New(rand.NewPCG(seed, 77))}
+	return newTwoWaysOn(t, seed, memfs.New(), "/data")
+}
+
+func newTwoWaysOn(t *testing.T, seed uint64, disk vfs.FS, dir string) *twoWays {
+	w := &twoWays{testCluster: newClusterOn(t, 3, disk, dir), plain: newCluster(t, 3), rng: rand.New(rand.NewPCG(seed, 77))}
 	w.plain.stores = w.stores
 	for i, n := range w.nodes {
 		n.Now = func() time.Time { return time.UnixMilli(start + 7*model.Day) }
@@ -275,7 +281,11 @@ func TestAChangeToOneSourceCostsOnlyItsDays(t *testing.T) {
 // newHoledSlice has eight machines with some hold in minutes, and totals of all six days. From the second day to the fifth,
 // m1 has one gap. Its readings end in the sixth.
 func newHoledSlice(t *testing.T, hold int64) *twoWays {
-	w := newTwoWays(t, 1)
+	return newHoledSliceOn(t, hold, memfs.New(), "/data")
+}
+
+func newHoledSliceOn(t *testing.T, hold int64, disk vfs.FS, dir string) *twoWays {
+	w := newTwoWaysOn(t, 1, disk, dir)
 	w.serveAlone()
 	for i := range 8 {
 		name := fmt.Sprint("m", i)

@@ -123,8 +123,11 @@ func (d *Derived) close() {
 	d.mu.Lock()
 	d.closed = true
 	d.mu.Unlock()
-	d.forget(func(int64) bool { return true })
+	d.CloseFiles()
 }
+
+// CloseFiles has each file opened afresh when it is next asked for.
+func (d *Derived) CloseFiles() { d.forget(func(int64) bool { return true }) }
 
 // errNoRoom keeps running totals from taking the room of readings.
 var errNoRoom = errors.New("the disk has no room to spare")

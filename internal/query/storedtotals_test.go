@@ -1,0 +1,263 @@
+package query
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// expectStored restarts the nodes, asks about all six days, and compares how many had to be derived.
+func (w *twoWays) expectStored(derivedAgain int64) {
+	w.t.Helper()
+	w.restart()
+	before, _ := w.stats()
+	loaded := w.loaded()
+	w.compare(levelHours(6*24, "avg"))
+	derived, _ := w.stats()
+	if derived-before != derivedAgain || w.loaded()-loaded != 6-derivedAgain {
+		w.t.Errorf("%d days were derived and %d loaded, want %d and the rest", derived-before, w.loaded()-loaded, derivedAgain)
+	}
+}
+
+// Each change comes while no book hears of it, as when the node is down.
+func TestAStoredRecordIsBelievedOnlyWhileItHolds(t *testing.T) {
+	inGap, late, seam := start+3*model.Day+model.Hour, start+5*model.Day+model.Hour, start+8010*minute
+	void := wire.Correction{ID: "00000000000000a1", Kind: wire.Voided, Machine: "m0", Reason: "a test", From: 0, To: start + model.Hour}
+	limits := func(w *twoWays, top wire.Float) {
+		w.declare(wire.Machine{Name: "m1", Streams: map[string]wire.Stream{"load": {Max: &top}}})
+	}
+	type step = func(w *twoWays)
+	for name, test := range map[string]struct {
+		before, change step
+		derived        [2]int64 // with holds of one period, and of five
+	}{
+		"nothing":                     {change: func(*twoWays) {}},
+		"a reading of a later day":    {change: func(w *twoWays) { w.save(w.run("m2", 6*1440+1, 6*1440+9, 3)); w.flushUnsealed() }},
+		"an end on a later day":       {change: func(w *twoWays) { w.declare(wire.Machine{Name: "m2", End: new(start + 6*model.Day + model.Hour)}) }},
+		"a reading in a long gap":     {change: func(w *twoWays) { w.save(w.run("m1", 4400, 4400, 6)) }, derived: [2]int64{4, 4}},
+		"a tail that becomes a gap":   {change: func(w *twoWays) { w.save(w.run("m1", 9000, 9000, 6)) }, derived: [2]int64{1, 1}},
+		"a tail that becomes a pause": {change: func(w *twoWays) { w.mark("m1", 8000, start+7*model.Day) }, derived: [2]int64{1, 1}},
+		"a reading that is held over midnight": {
+			before:  func(w *twoWays) { w.save(w.run("m1", 2880, 5999, 6)) },
+			change:  func(w *twoWays) { w.save(w.run("m1", 2879, 2879, 7)) },
+			derived: [2]int64{1, 2},
+		},
+		"an end among readings": {change: func(w *twoWays) { w.declare(wire.Machine{Name: "m2", End: &late}) }, derived: [2]int64{1, 1}},
+		"an end in a gap":       {change: func(w *twoWays) { w.declare(wire.Machine{Name: "m1", End: &inGap}) }, derived: [2]int64{5, 5}},
+		"a later start":         {change: func(w *twoWays) { w.declare(wire.Correcting([]wire.Correction{void}).Machines...) }, derived: [2]int64{6, 6}},
+		"a retraction":          {change: func(w *twoWays) { w.retract("m2", inGap, inGap+model.Hour) }, derived: [2]int64{6, 6}},
+		"another retraction": {
+			before:  func(w *twoWays) { w.retract("m2", start, start+model.Hour) },
+			change:  func(w *twoWays) { w.retract("m2", inGap, inGap+model.Hour) },
+			derived: [2]int64{6, 6},
+		},
+		"a wider limit":                 {change: func(w *twoWays) { limits(w, 100) }, derived: [2]int64{6, 6}},
+		"a limit broken on a later day": {change: func(w *twoWays) { w.save(w.run("m2", 6*1440+1, 6*1440+1, 50)) }, derived: [2]int64{6, 6}},
+		"the term before is found to have been off": {
+			before: func(w *twoWays) {
+				w.declare(wire.Machine{Name: "m1", Term: 2, Since: &seam, Labels: map[string]string{"os": "new"}})
+				id, _ := w.latest().Terms("m1")[1].Source(1)
+				w.save(model.Fact{Source: id.ID, Kind: model.Mark, Period: minute, Epoch: seam, Time: seam + model.Hour})
+			},
+			change: func(w *twoWays) {
+				id, _ := w.latest().Terms("m1")[0].Source(1)
+				w.save(model.Fact{Source: id.ID, Kind: model.Mark, Period: minute, Epoch: start, Seq: 8000, Time: seam})
+			},
+			derived: [2]int64{1, 1},
+		},
+	} {
+		for i, hold := range []int64{1, 5} {
+			t.Run(fmt.Sprint(name, ", hold ", hold), func(t *testing.T) {
+				w := newHoledSlice(t, hold)
+				if test.before != nil {
+					test.before(w)
+					w.flushUnsealed()
+				}
+				w.settle()
+				w.restart()
+				test.change(w)
+				w.expectStored(test.derived[i])
+				w.flushUnsealed()
+				w.settle()
+				w.expectStored(0)
+			})
+		}
+	}
+}
+
+func (w *twoWays) mark(machine string, readings, at int64) {
+	w.save(model.Fact{Source: w.source(machine).ID, Kind: model.Mark, Period: minute, Epoch: start, Seq: readings, Time: at})
+}
+
+// storedFiles returns the paths of the files of running totals under a folder.
+func storedFiles(t *testing.T, disk vfs.FS, dir string) (paths []string) {
+	shards, err := disk.List(dir)
+	must(t, err)
+	for _, shard := range shards {
+		names, err := disk.List(filepath.Join(dir, shard))
+		must(t, err)
+		for _, name := range names {
+			if strings.HasPrefix(name, "totals-") {
+				paths = append(paths, filepath.Join(dir, shard, name))
+			}
+		}
+	}
+	return paths
+}
+
+// The two histories have the same machines, holes and names of files, as when an old folder is copied over a later one.
+func TestStoredTotalsOfOtherValuesAreNotBelieved(t *testing.T) {
+	for _, flushed := range []bool{true, false} {
+		var disks [2]*memfs.FS
+		var w *twoWays
+		for i := range disks {
+			disks[i] = memfs.New()
+			w = newHoledSliceOn(t, 1, disks[i], "/data")
+			w.save(w.run("m1", 2001, 2100, float64(5+i)))
+			if flushed {
+				w.flushUnsealed()
+			}
+			if i == 0 {
+				w.settle()
+			}
+		}
+		for _, path := range storedFiles(t, disks[0], "/data") {
+			content, err := vfs.ReadFile(disks[0], path)
+			must(t, err)
+			must(t, vfs.WriteFile(disks[1], path, content))
+		}
+		w.expectStored(1)
+	}
+}
+
+func TestDamagedTotalsAreDerivedAndStoredAgain(t *testing.T) {
+	dir, rng := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	w := newHoledSliceOn(t, 1, vfs.OS, dir)
+	w.settle()
+	paths := storedFiles(t, vfs.OS, dir)
+	ask := func() {
+		for _, then := range []string{"avg", "max"} {
+			r := levelHours(6*24, then)
+			w.compare(r)
+			r.From += 7 * minute
+			w.compare(r)
+		}
+	}
+	for round := range 40 {
+		// The file is in use in odd rounds. In the others it is one that the node has not opened yet.
+		inUse, path := round%2 == 1, pick(rng, paths...)
+		if inUse {
+			ask()
+		}
+		content, err := os.ReadFile(path)
+		must(t, err)
+		at := rng.IntN(len(content))
+		switch round / 2 % 4 {
+		case 0:
+			content = content[:at]
+		case 1:
+			clear(content[at:min(at+4096, len(content))])
+		default:
+			for end := min(at+1024, len(content)); at < end; at += 8 {
+				content[at] ^= 1
+			}
+		}
+		if inUse {
+			overwrite(t, path, content)
+		} else {
+			must(t, vfs.WriteFile(vfs.OS, path, content))
+			w.reopenStored()
+		}
+		ask()
+		w.settle()
+		w.expectStored(0)
+	}
+}
+
+// overwrite writes a file in place, until the system's coarse clock shows that.
+func overwrite(t *testing.T, path string, content []byte) {
+	before, err := os.Stat(path)
+	must(t, err)
+	waittest.Eventually(t, "the file's time to change", func() bool {
+		must(t, os.WriteFile(path, content, 0o600))
+		after, err := os.Stat(path)
+		return err == nil && !after.ModTime().Equal(before.ModTime())
+	})
+}
+
+// reopenStored has the stores open their files of running totals afresh, as after a restart.
+func (w *twoWays) reopenStored() {
+	for _, s := range w.stores {
+		r, err := s.Read(nil, model.Span{From: model.MaxTime, To: model.MaxTime})
+		must(w.t, err)
+		r.Derived().CloseFiles()
+		r.Close()
+	}
+	w.restart()
+}
+
+func TestStoredTotalsTakeLittleHeap(t *testing.T) {
+	w := newHoledSlice(t, 1)
+	w.compare(levelHours(6*24, "avg"))
+	derived, _, _ := w.nodes[0].totals.Stats()
+	w.settle()
+	released, _, _ := w.nodes[0].totals.Stats()
+	w.compare(levelHours(6*24, "avg"))
+	loaded, _, _ := w.nodes[0].totals.Stats()
+	if w.loaded() != 6 || 3*(loaded-released) > derived-released {
+		t.Errorf("%d stored days take %d bytes, and derived ones %d", w.loaded(), loaded-released, derived-released)
+	}
+}
+
+func TestStoredTotalsExpireWithTheirDays(t *testing.T) {
+	disk := memfs.New()
+	w := newHoledSliceOn(t, 1, disk, "/data")
+	w.settle()
+	size := func() (bytes int) {
+		for _, path := range storedFiles(t, disk, "/data") {
+			content, err := vfs.ReadFile(disk, path)
+			must(t, err)
+			bytes += len(content)
+		}
+		return bytes
+	}
+	expire := func(horizon int64) {
+		w.change(w.latest().With(w.latest().Expire(horizon)))
+		for _, s := range w.stores {
+			must(t, s.Expire(horizon, nil))
+		}
+	}
+	all := size()
+	expire(start + 4*model.Day)
+	w.settle()
+	if size() == 0 || size() > all*3/4 {
+		t.Errorf("%d of %d bytes are left", size(), all)
+	}
+	expire(start + 32*model.Day)
+	if left := storedFiles(t, disk, "/data"); len(left) > 0 {
+		t.Errorf("%v are left", left)
+	}
+}
+
+func TestAFullDiskLeavesNoPartOfStoredTotals(t *testing.T) {
+	disk := memfs.New()
+	w := newHoledSliceOn(t, 1, disk, "/data")
+	disk.SetRoom(2000)
+	w.settle()
+	if left := storedFiles(t, disk, "/data"); len(left) > 0 {
+		t.Errorf("%v are left", left)
+	}
+	w.expectStored(6)
+	disk.SetRoom(-1)
+	w.settle()
+	w.expectStored(0)
+}
