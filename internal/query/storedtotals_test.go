@@ -31,7 +31,7 @@ func (w *twoWays) expectStored(derivedAgain int64) {
 // Each change comes while no book hears of it, as when the node is down.
 func TestAStoredRecordIsBelievedOnlyWhileItHolds(t *testing.T) {
 	inGap, late, seam := start+3*model.Day+model.Hour, start+5*model.Day+model.Hour, start+8010*minute
-	void := wire.Correction{ID: "00000000000000a1", Kind: wire.Voided, Machine: "m0", Reason: "a test", From: 0, To: start + model.Hour}
+	void := wire.Correction{ID: "00000000000000a1", Kind: wire.Voided, Machine: "m2", Reason: "a test", From: 0, To: start + model.Hour}
 	limits := func(w *twoWays, top wire.Float) {
 		w.declare(wire.Machine{Name: "m1", Streams: map[string]wire.Stream{"load": {Max: &top}}})
 	}
@@ -144,15 +144,21 @@ func TestDamagedTotalsAreDerivedAndStoredAgain(t *testing.T) {
 	w := newHoledSliceOn(t, 1, vfs.OS, dir)
 	w.settle()
 	paths := storedFiles(t, vfs.OS, dir)
+	asks := []func(){
+		func() { w.compare(levelHours(6*24, "avg")) },
+		func() { w.compare(levelHours(6*24, "max")) },
+		func() {
+			r := levelHours(6*24-1, "avg")
+			r.From, r.To = r.From+7*minute, r.To+7*minute
+			w.compare(r)
+		},
+	}
 	ask := func() {
-		for _, then := range []string{"avg", "max"} {
-			r := levelHours(6*24, then)
-			w.compare(r)
-			r.From += 7 * minute
-			w.compare(r)
+		for _, i := range rng.Perm(len(asks)) {
+			asks[i]()
 		}
 	}
-	for round := range 40 {
+	for round := range 60 {
 		// The file is in use in odd rounds. In the others it is one that the node has not opened yet.
 		inUse, path := round%2 == 1, pick(rng, paths...)
 		if inUse {
@@ -161,7 +167,10 @@ func TestDamagedTotalsAreDerivedAndStoredAgain(t *testing.T) {
 		content, err := os.ReadFile(path)
 		must(t, err)
 		at := rng.IntN(len(content))
-		switch round / 2 % 4 {
+		switch round / 2 % 5 {
+		case 2:
+			at = len(content) - 1 - rng.IntN(min(len(content), 2000)) // in a catalogue, or after it
+			content[at] ^= 1 << rng.IntN(8)
 		case 0:
 			content = content[:at]
 		case 1:
@@ -176,6 +185,13 @@ func TestDamagedTotalsAreDerivedAndStoredAgain(t *testing.T) {
 		} else {
 			must(t, vfs.WriteFile(vfs.OS, path, content))
 			w.reopenStored()
+		}
+		if round%3 > 0 { // a record is patched or copied before any question has checked it
+			w.save(w.run("m1", int64(2100+60*round), int64(2100+60*round), 6))
+			w.flushUnsealed()
+		}
+		if round%3 == 2 {
+			w.settle()
 		}
 		ask()
 		w.settle()

@@ -12,8 +12,8 @@ import (
 // Exposed is a file that no longer changes, whose bytes are used where they lie in the system's cache. They stay mapped for as
 // long as the Exposed can be reached, also after Close. It is safe for concurrent use.
 //
-// A look at bytes that have left the cache holds a core until the disk brings them, and faults if that fails. So call Bring shortly
-// before, and look only under [runtime/debug.SetPanicOnFault].
+// A look at bytes that have left the cache holds a core until the disk brings them, and faults if that fails. So make sure shortly
+// before that they are cached, and look only under [runtime/debug.SetPanicOnFault].
 type Exposed struct {
 	File
 	Bytes  []byte
@@ -78,25 +78,19 @@ func (e *Exposed) Unchanged() bool {
 	return err == nil && now == e.stamp || errors.Is(err, errors.ErrUnsupported)
 }
 
-// Await asks the disk for those of some bytes that the cache lacks, and tells whether there are any. It does not wait for them.
-func (e *Exposed) Await(offset, size int64) (lacks bool) {
-	for at, end := offset&^(hugePage-1), offset+size; at < end && e.mapped && !lacks; at += hugePage {
-		lacks = !cached(e.pages(max(at, offset), min(at+hugePage, end)))
+// Cached tells whether some bytes can be looked at without the disk.
+func (e *Exposed) Cached(offset, size int64) bool {
+	for at, end := offset&^(hugePage-1), offset+size; at < end && e.mapped; at += hugePage {
+		if !cached(e.pages(max(at, offset), min(at+hugePage, end))) {
+			return false
+		}
 	}
-	if lacks {
-		e.Expect(offset, size)
-	}
-	return lacks
+	return true
 }
 
-// Bring waits until the cache has some bytes. It waits in a read, so that whoever watches those knows.
-func (e *Exposed) Bring(offset, size int64) (err error) {
-	if !e.mapped || size == 0 {
-		return nil
-	}
-	if e.Await(offset, size) {
-		_, err = e.ReadAt(make([]byte, 1), offset+size-1)
-	}
+// Bring waits until the cache has some bytes that have been passed to Expect. It waits in a read, so that whoever watches those knows.
+func (e *Exposed) Bring(offset, size int64) error {
+	_, err := e.ReadAt(make([]byte, 1), offset+size-1)
 	if err == nil && !populate(e.pages(offset, offset+size)) { // the system cannot do that, or the disk has failed
 		_, err = io.Copy(io.Discard, io.NewSectionReader(e, offset, size))
 	}

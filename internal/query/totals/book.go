@@ -146,6 +146,8 @@ type state struct {
 	reached, records []*record
 	broken           Lanes
 	version          uint64
+	// whole tells that a question adds up all the lanes, so that the totals of whole hours serve it.
+	whole bool
 }
 
 // errUnserved says that the question must be answered from the readings.
@@ -162,11 +164,10 @@ func (b *book) read(ctx context.Context, st *state, m *maker, shard view.Shard, 
 		if err != nil {
 			return err
 		}
-		if q.tick.Load() == 0 {
-			q.tick.Store(ticks.Add(1))
-		}
-		if complete && m.checker.checkAll(st.reached, wholeBlocks, q.tick.Load(), b.keeper.now()) {
+		if complete {
 			st.records = st.reached[len(st.reached)-int(q.Whole(model.Day).Length()/model.Day):]
+		}
+		if complete && m.checker.checkState(st, q, s.Roster.pace, b.keeper.now()) {
 			return nil
 		}
 		if ctx.Err() != nil {

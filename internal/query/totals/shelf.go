@@ -2,6 +2,7 @@ package totals
 
 import (
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -24,6 +25,9 @@ type shelf struct {
 	// unchangedAt is a tick by which the file was as it had been opened.
 	unchangedAt atomic.Uint64
 	distrusted  atomic.Bool
+	// allCached tells whether the cache had the whole file at some time, by the keeper's clock, until which that is not asked again.
+	allCached   atomic.Bool
+	cachedUntil atomic.Int64
 }
 
 // ticks puts questions and looks at files in order.
@@ -80,6 +84,15 @@ func (f *shelf) unchangedSince(tick uint64) bool {
 	return !f.distrusted.Load()
 }
 
+// isCached tells whether some of the file's bytes can be read without the disk. Mostly all can, which saves asking for each.
+func (f *shelf) isCached(at, size, now int64) bool {
+	if f.cachedUntil.Load() <= now {
+		f.allCached.Store(f.Cached(0, int64(len(f.Bytes))))
+		f.cachedUntil.Store(now + trustedFor/2)
+	}
+	return f.allCached.Load() || f.Cached(at, size)
+}
+
 // checker makes the blocks of stored records fit to be read. It reuses its memory.
 type checker struct {
 	due []dueBlock
@@ -88,6 +101,8 @@ type checker struct {
 type dueBlock struct {
 	*block
 	shelf *shelf
+	// awaited tells that the disk has been asked for it, and for the rest of its run.
+	awaited bool
 }
 
 // want notes that a block of a record, which may be nil, will be read. It tells whether its file can still be used.
@@ -97,7 +112,7 @@ func (c *checker) want(r *record, kind int, tick uint64, now int64) bool {
 	}
 	b := &r.place.blocks[kind]
 	if b.trustedUntil.Load() <= now && b.size > 0 {
-		c.due = append(c.due, dueBlock{b, r.place.shelf})
+		c.due = append(c.due, dueBlock{block: b, shelf: r.place.shelf})
 	}
 	return r.place.shelf.unchangedSince(tick)
 }
@@ -119,12 +134,16 @@ func (c *checker) check(now int64) (sound bool) {
 	defer c.forget()
 	sound = true
 	c.eachRun(func(f *shelf, run []dueBlock, at, size int64) {
-		if len(run) < len(c.due) { // so that the disk works on all at once
-			f.Await(at, size)
+		if !f.isCached(at, size, now) { // the disk works on all at once
+			run[0].awaited = true
+			f.Expect(at, size)
 		}
 	})
 	c.eachRun(func(f *shelf, run []dueBlock, at, size int64) {
-		err := f.Bring(at, size)
+		var err error
+		if run[0].awaited {
+			err = f.Bring(at, size)
+		}
 		for _, b := range run {
 			if err != nil || codec.Checksum(f.Bytes[b.at:b.end()]) != b.sum {
 				f.distrust()
@@ -154,6 +173,24 @@ func (c *checker) checkAll(records []*record, kinds blockSet, tick uint64, now i
 		c.forget()
 	}
 	return sound && (len(c.due) == 0 || c.check(now))
+}
+
+// checkState checks the blocks that a question will read of a state.
+func (c *checker) checkState(st *state, q *Question, p pace, now int64) bool {
+	if q.tick.Load() == 0 {
+		q.tick.Store(ticks.Add(1))
+	}
+	tick := q.tick.Load()
+	if !st.whole || !q.additive() || len(st.records) <= 2 {
+		return c.checkAll(st.reached, wholeBlocks, tick, now)
+	}
+	sound, plan := true, q.planFor(p)
+	for day, r := range st.records {
+		if day == 0 || day == len(st.records)-1 || slices.ContainsFunc(plan.stopsOf(day), func(s stop) bool { return s.inner }) {
+			sound = c.want(r, slotsBlock, tick, now) && sound
+		}
+	}
+	return c.checkAll(st.reached, 1<<figuresBlock, tick, now) && sound
 }
 
 // usable tells whether a record, which may be nil, is not known to be in a file that has been replaced or damaged.

@@ -71,6 +71,7 @@ func (w *Worker) Fill(ctx context.Context, shard view.Shard, wish *Wish, declare
 	}
 	b.used.Store(b.keeper.now())
 	q := &Question{Grid: model.Grid{Span: wish.Span}, Inventory: declared, fills: wish.asked, loads: !wish.asked}
+	w.state.whole = false
 	err := b.read(ctx, &w.state, &w.maker, shard, &wish.Sheaf, q)
 	if errors.Is(err, errUnserved) {
 		return nil

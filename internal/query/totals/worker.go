@@ -144,6 +144,7 @@ func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayLis
 	w.holed.close()
 	w.state.records = nil
 	roster, lanes := w.sheaf.Roster, w.sheaf.Lanes
+	w.state.whole = lanes == roster.fit
 	err := roster.book.read(ctx, &w.state, &w.maker, shard, &Sheaf{roster, roster.fit}, q)
 	if err != nil {
 		return blind, err
