@@ -221,7 +221,7 @@ func (a *adder) addCuts(r, next *record, classes []class, each int64) {
 	if next != nil {
 		g.NextPieces = vector.Words(next.pieces)
 	}
-	if next != nil && a.values && a.part == nil {
+	if next != nil && a.values && a.part.takesWhole() {
 		g.NextCodes = next.codes
 	}
 	g.Sum(a.cuts[:len(a.cutAt)])

@@ -164,11 +164,7 @@ func (c *curve) addNarrow(room *curveRoom, in stint) (sure []int32) {
 			continue
 		}
 		next, each := c.askAhead(i, first, end), int64(r.in(c.scale))
-		if c.parts[i] != nil {
-			addDoubts(c, &room.narrow, room.sieve.siftHours(r, c.parts[i], first, end), in)
-			continue
-		}
-		for h, from := first, first; h < end; h++ {
+		for h, from := first, first; h < end && c.parts[i].takesWhole(); h++ {
 			width := r.hours[h].width
 			room.bases[h] = int32(r.hours[h].least * each)
 			if h+1 < end && r.hours[h+1].width == width {
@@ -181,7 +177,7 @@ func (c *curve) addNarrow(room *curveRoom, in stint) (sure []int32) {
 			vector.AddRuns(room.sure[from*hourSlots:(h+1)*hourSlots], r.codes[r.hours[from].codes:], int(width), room.bases[from:h+1], int32(each), ahead)
 			from = h + 1
 		}
-		addDoubts(c, &room.narrow, r, in)
+		addDoubts(c, &room.narrow, room.sieve.siftHours(r, c.parts[i], first, end), in)
 	}
 	c.addNarrowParts(room, in)
 	clear(room.sure[first*hourSlots : in.from])
@@ -199,12 +195,10 @@ func (c *curve) addWide(room *curveRoom, to *vector.Sums, in stint) (size float6
 			continue
 		}
 		next := c.askAhead(i, first, end)
-		if c.parts[i] == nil {
+		if c.parts[i].takesWhole() {
 			c.addLevels(to, r, next, in)
-		} else {
-			r = room.sieve.siftHours(r, c.parts[i], first, end)
 		}
-		addDoubts(c, &room.wide, r, in)
+		addDoubts(c, &room.wide, room.sieve.siftHours(r, c.parts[i], first, end), in)
 		size += r.size * r.in(c.scale)
 	}
 	c.addWideParts(room, to, in)

@@ -45,7 +45,7 @@ type maker struct {
 func (m *maker) derive(lanes Lanes, families division, midnight int64, limits []model.Limits, neighbour *record, declared *inventory.Snapshot) (_ *record, err error) {
 	r := newRecord(lists{summary: summary{midnight: midnight}})
 	m.families = families
-	m.begin(m.roster.pace, r.day(), max(families.count(), 1))
+	m.begin(m.roster.pace, r.day(), families.count())
 	r.blind, err = m.blindIn(lanes, r.day(), declared)
 	if err == nil {
 		err = m.gather(lanes)
@@ -64,7 +64,7 @@ func (m *maker) derive(lanes Lanes, families division, midnight int64, limits []
 		rank++
 	}
 	r.cast = m.castOf(lanes, limits, neighbour)
-	if r.cast == nil || !m.fillDraft(r.cast) {
+	if r.cast == nil || !m.fillDraft(r) {
 		return nil, nil
 	}
 	m.draft.finish(r, nil, !isEmpty(m.roster.intricate))
@@ -307,25 +307,28 @@ func (m *maker) suits(c *cast) bool {
 	return true
 }
 
-// fillDraft gives the draft all that the tracer has of a day, in the scale of a cast. It fails if lanes are unfit.
-func (m *maker) fillDraft(c *cast) (ok bool) {
-	d, size := &m.draft, 0.0
+// fillDraft gives the draft all that the tracer has of a day, for a record that has its cast. It fails if lanes are unfit.
+func (m *maker) fillDraft(r *record) (ok bool) {
+	d, c, size := &m.draft, r.cast, 0.0
 	d.reset(m.pace, c.families.count())
-	clear(d.levels)
-	for family := range m.sums {
-		sums := &m.sums[family]
-		each := exact.Power(c.places - sums.Places())
-		least, greatest := vector.Extremes(sums.Units)
-		size += max(greatest, -least) * each
-		if size >= contour.Most {
+	for i := range m.sums {
+		each := exact.Power(c.places - m.sums[i].Places())
+		least, greatest := vector.Extremes(m.sums[i].Units)
+		size, r.depth = size+max(greatest, -least)*each, r.depth+max(-least, 0)*each/c.unit()
+	}
+	for family := len(m.sums) - 1; family >= 0; family-- {
+		branch := &m.sums[family]
+		if size >= contour.Most || !branch.Plain() {
 			m.unfit = c.lanes
 			return false
+		} else if family > 0 {
+			m.sums[c.families.parent(family)].AddSums(0, branch, 0, len(branch.Units))
 		}
+		each := exact.Power(c.places - branch.Places())
 		for h := range dayHours {
-			own, all := d.openFamily(family, h)[:d.hourSlots], d.levelsOf(h)
-			for i, units := range sums.Units[h*d.hourSlots:][:len(own)] {
+			own := d.openBranch(family, h)[:d.hourSlots]
+			for i, units := range branch.Units[h*d.hourSlots:][:len(own)] {
 				own[i] = int64(units*each) >> (c.shift & 63)
-				all[i] += own[i]
 			}
 		}
 	}

@@ -17,8 +17,9 @@ type draft struct {
 	levels    []int64 // by the slot of the day
 	pieces    [dayHours][]piece
 	held      [dayHours][]heldLevel
-	// byFamily has the levels of each family, hour by hour. Of each hour, opened has a bit for the families that it has.
-	byFamily []int64
+	// branches has the levels of each but the first, hour by hour. Of each hour, opened has a bit for the families that it has.
+	branches []int64
+	loaded   [][]int64
 	opened   [dayHours]uint64
 
 	contours contour.Writer
@@ -30,46 +31,55 @@ type draft struct {
 func (d *draft) reset(p pace, families int) {
 	d.hourSlots, d.open = p.hourSlots(), [dayHours]bool{}
 	d.levels = buffers.Sized(d.levels, dayHours*d.hourSlots)
-	d.byFamily, d.opened = buffers.Sized(d.byFamily, max(families, 1)*dayHours*d.shape().Stride()), [dayHours]uint64{}
+	d.branches, d.opened = buffers.Sized(d.branches, (families-1)*dayHours*d.shape().Stride()), [dayHours]uint64{}
 }
 
 func (d *draft) shape() contour.Shape { return contour.Shape(d.hourSlots) }
 
-// openFamily returns the room for a family's levels in an hour, with the stride of a contour.
-func (d *draft) openFamily(family, h int) []int64 {
+// openBranch returns the room for the levels of a family's branch in an hour. But for the first, it has the stride of a contour.
+func (d *draft) openBranch(family, h int) []int64 {
+	if family == 0 {
+		return d.levelsOf(h)
+	}
 	stride := d.shape().Stride()
 	d.opened[h] |= 1 << family
-	return d.byFamily[(family*dayHours+h)*stride:][:stride]
+	return d.branches[((family-1)*dayHours+h)*stride:][:stride]
 }
 
-// loadFamily opens a family's hour as a record has it, unless it is open.
-func (d *draft) loadFamily(r *record, family, h int) []int64 {
-	open := d.opened[h]>>family&1 != 0
-	levels := d.openFamily(family, h)
-	if !open && r.families == (division{}) {
-		clear(levels)
-	} else if !open {
-		r.contours.Levels(levels, d.shape(), family, h)
+// loadBranches opens an hour as a record has it, for the branches that have a lane. It returns their levels until the next call.
+func (d *draft) loadBranches(r *record, lane, h int) [][]int64 {
+	d.load(r, h)
+	d.loaded = append(d.loaded[:0], d.levelsOf(h))
+	for family := r.families.familyOf(lane); family > 0; family = r.families.parent(family) {
+		open := d.opened[h]>>family&1 != 0
+		levels := d.openBranch(family, h)
+		if !open {
+			tier, index := r.families.contourOf(family)
+			r.contours[tier].Levels(levels, d.shape(), index, h)
+		}
+		d.loaded = append(d.loaded, levels)
 	}
-	return levels
+	return d.loaded
 }
 
-// finishFamilies is finish for the contours.
-func (d *draft) finishFamilies(r, earlier *record) {
-	d.contours.Begin(r.families.count())
+// finishTier is finish for the contours of a tier.
+func (d *draft) finishTier(r, earlier *record, tier int) {
+	first, end := r.families.tier(tier)
+	if first == end {
+		r.contours[tier] = contour.Day{}
+		return
+	}
+	d.contours.Begin(end - first)
 	for h, opened := range d.opened {
-		for family := range r.families.count() {
+		for family := first; family < end; family++ {
 			if opened>>family&1 == 0 {
-				d.contours.Copy(&earlier.contours)
-				continue
+				d.contours.Copy(&earlier.contours[tier])
+			} else {
+				d.contours.Add(d.openBranch(family, h)[:d.hourSlots])
 			}
-			levels := d.openFamily(family, h)[:d.hourSlots]
-			least, _ := vector.Bounds(levels)
-			r.depth = max(r.depth, float64(-least)*float64(r.families.count()))
-			d.contours.Add(levels)
 		}
 	}
-	r.contours = d.contours.Finish()
+	r.contours[tier] = d.contours.Finish()
 }
 
 func (d *draft) levelsOf(h int) []int64 { return d.levels[h*d.hourSlots:][:d.hourSlots] }
@@ -121,8 +131,8 @@ func (d *draft) finish(r, earlier *record, intricate bool) {
 		}
 		next.pieces, next.held = uint32(len(r.pieces)), uint32(len(r.held))
 	}
-	if r.families != (division{}) {
-		d.finishFamilies(r, earlier)
+	for tier := range tiers {
+		d.finishTier(r, earlier, tier)
 	}
 	if intricate {
 		d.listSilences(r)

@@ -44,6 +44,8 @@ type plan struct {
 	// phases is the number of different offsets in a row, and bucketSlots the most slots that a bucket touches.
 	phases      int
 	bucketSlots int64
+	// hasInner tells whether any stop is inner.
+	hasInner bool
 }
 
 type edge struct {
@@ -140,6 +142,7 @@ func (p *plan) findStops(days int) {
 		}
 		s, edges := stop{hour: h % dayHours, first: first, end: end}, p.edges[first:end]
 		s.inner = len(edges) > 1 || edges[0].slot > 0 || edges[0].offset > 0
+		p.hasInner = p.hasInner || s.inner
 		switch {
 		case len(edges) == 1:
 		case before.next != nil && slices.EqualFunc(edges, p.edges[before.first:before.end], func(a, b edge) bool { return a.slot == b.slot }):

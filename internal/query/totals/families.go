@@ -4,17 +4,20 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"unique"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/lacuna-archive/lacuna/internal/store/tile"
 )
 
-// A family is lanes of a slice whose machines have the same labels, apart from labels that tell too many apart. A record has
-// the level of each, so that a selection by labels adds up a few families. Labels only choose the families: a record says which
-// lanes each has, and stays true whatever becomes of their labels. See journal/questions-by-labels.md.
+// A family is lanes of a slice whose machines have the same labels, apart from labels that tell too many apart. Families form a
+// tree. All lanes begin in the first. Each label then splits every family: its larger half stays, and the other becomes a child.
+//
+// A record has a contour for each family but the first, with the level of its branch: the family and all its descendants. The first
+// branch is the record's own level. So a selection by labels adds and subtracts a few branches, and for most it needs only the
+// coarse ones, which the earlier labels have made.
+//
+// Labels only choose the families. A record says which lanes each has, and is true whatever their labels are.
+// See journal/questions-by-labels.md.
 
 const (
 	// fewestInFamilies is the fewest lanes that are divided.
@@ -25,74 +28,125 @@ const (
 	slotsPerReading = 6
 )
 
-// findFamilies divides the fit lanes by one label after another, those with the fewest values first. It passes over a label
-// that would make too many families.
-func (r *Roster) findFamilies() []Lanes {
+// label has the lanes of each of a label's values.
+type label []Lanes
+
+// labelling is the labels that divide a roster's fit lanes, and the families that they make.
+type labelling struct {
+	labels   []label
+	families []family
+}
+
+type family struct {
+	lanes  Lanes
+	parent int
+}
+
+// chooseLabels takes one label after another, those with the fewest values first. It passes over a label that would make too
+// many families, or no more.
+func (r *Roster) chooseLabels() *labelling {
 	weighed := count(r.fit) * slotsPerReading / max(int(r.width/max(r.period, 1)), slotsPerReading)
-	families, most := []Lanes{r.fit}, freeFamilies+weighed/lanesPerFamily
+	chosen, most := &labelling{families: []family{{lanes: r.fit}}}, freeFamilies+weighed/lanesPerFamily
 	if r.book.keeper.Audit {
 		most += fewestInFamilies
 	} else if weighed < fewestInFamilies {
-		return families
+		return chosen
 	}
-	labels := map[string]map[string]Lanes{}
+	for _, l := range r.labels() {
+		if len(l) > most {
+			break
+		}
+		finer := l.split(slices.Clone(chosen.families))
+		if len(chosen.families) < len(finer) && len(finer) <= most {
+			chosen.labels, chosen.families = append(chosen.labels, l), finer
+		}
+	}
+	return chosen
+}
+
+// labels returns those of the fit lanes, in the order of their numbers of values. Each has its rarest value first.
+func (r *Roster) labels() (labels []label) {
+	byName := map[string]map[string]Lanes{}
 	for lane := range r.fit.All {
 		for _, l := range r.sources[lane].Machine.Labels {
-			if labels[l.Name] == nil {
-				labels[l.Name] = map[string]Lanes{}
+			if byName[l.Name] == nil {
+				byName[l.Name] = map[string]Lanes{}
 			}
-			lanes := labels[l.Name][l.Value]
+			lanes := byName[l.Name][l.Value]
 			include(&lanes, lane)
-			labels[l.Name][l.Value] = lanes
+			byName[l.Name][l.Value] = lanes
 		}
 	}
-	names := slices.SortedFunc(maps.Keys(labels), func(a, b string) int { return cmp.Or(len(labels[a])-len(labels[b]), cmp.Compare(a, b)) })
-	for _, name := range names {
-		finer := families
-		for _, lanes := range labels[name] {
-			if len(finer) <= most {
-				finer = split(finer, lanes)
-			}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		l, absent := slices.Collect(maps.Values(byName[name])), r.fit
+		for _, lanes := range l {
+			absent = without(absent, lanes)
 		}
-		if len(finer) <= most {
-			families = finer
+		l = slices.DeleteFunc(append(l, absent), isEmpty)
+		slices.SortFunc(l, func(a, b Lanes) int { return cmp.Or(count(a)-count(b), lowest(a)-lowest(b)) })
+		labels = append(labels, l)
+	}
+	slices.SortStableFunc(labels, func(a, b label) int { return len(a) - len(b) })
+	return labels
+}
+
+// split gives each of some families a child for each of the label's values that it has, but for the last.
+func (l label) split(families []family) []family {
+	for parent := range len(families) {
+		for _, lanes := range l {
+			taken, left := both(families[parent].lanes, lanes), without(families[parent].lanes, lanes)
+			if !isEmpty(taken) && !isEmpty(left) {
+				families[parent].lanes = left
+				families = append(families, family{taken, parent})
+			}
 		}
 	}
 	return families
 }
 
-// split returns what each of some families has within some lanes, and what it has outside them.
-func split(families []Lanes, lanes Lanes) (finer []Lanes) {
-	for _, f := range families {
-		finer = append(finer, both(f, lanes), without(f, lanes))
-	}
-	return slices.DeleteFunc(finer, isEmpty)
+// separates tells whether no family has lanes of both of two sets.
+func (l *labelling) separates(some, others Lanes) bool {
+	return !slices.ContainsFunc(l.families, func(f family) bool { return !isEmpty(both(f.lanes, some)) && !isEmpty(both(f.lanes, others)) })
 }
 
-// division gives each of some lanes a family. The zero division has none. Equal ones share their memory, and compare equal.
+// division is the families of a record. The zero division has one. Equal ones share their memory, and compare equal.
 type division struct {
-	// bytes has the number of families, and then for each lane its family plus 1, or else 0.
+	// bytes has the number of families, how many of them are coarse, the parent of each, and then for each lane its family
+	// plus 1, or else 0.
 	bytes unique.Handle[string]
 }
 
-// divide returns the roster's families of some lanes, in the order of their first ones. It returns none for one.
+const divisionHead = 2
+
+// The contours of a record lie in tiers, which are read apart.
+const (
+	coarse = iota
+	fine
+	tiers
+)
+
+// divide returns the families of some fit lanes. Those of the last label are fine, unless they are few.
 func (r *Roster) divide(lanes Lanes) division {
-	var own []Lanes
-	for _, f := range r.families() {
-		own = append(own, both(f, lanes))
+	families, coarse := []family{{lanes: lanes}}, 0
+	for _, l := range r.labelling().labels {
+		coarse, families = len(families), l.split(families)
 	}
-	own = slices.DeleteFunc(own, isEmpty)
-	if len(own) < 2 {
+	if len(families) == 1 {
 		return division{}
+	} else if len(families) <= freeFamilies {
+		coarse = len(families)
 	}
-	slices.SortFunc(own, func(a, b Lanes) int { return lowest(a) - lowest(b) })
-	bytes := [1 + tile.MaxColumns]byte{byte(len(own))}
-	for i := range own {
-		for lane := range own[i].All {
-			bytes[1+lane] = byte(i + 1)
+	head := divisionHead + len(families)
+	bytes := make([]byte, head+len(r.sources))
+	bytes[0], bytes[1] = byte(len(families)), byte(coarse)
+	end := 0
+	for i, f := range families {
+		bytes[divisionHead+i] = byte(f.parent)
+		for lane := range f.lanes.All {
+			bytes[head+lane], end = byte(i+1), max(end, head+lane+1)
 		}
 	}
-	return divisionOf(strings.TrimRight(string(bytes[:]), "\x00"))
+	return divisionOf(string(bytes[:end]))
 }
 
 func divisionOf(bytes string) division {
@@ -114,27 +168,66 @@ func (d division) hash() uint64 { return xxh3.HashString(d.text()) }
 
 func (d division) count() int {
 	if d == (division{}) {
-		return 0
+		return 1
 	}
 	return int(d.text()[0])
 }
 
-// familyOf returns that of a lane which the division has, or 0 if it has no families.
+// tier returns the families from first to end-1 whose contours a tier has.
+func (d division) tier(tier int) (first, end int) {
+	if d == (division{}) {
+		return 1, 1
+	} else if tier == coarse {
+		return 1, int(d.text()[1])
+	}
+	return int(d.text()[1]), d.count()
+}
+
+// contourOf returns where the contour of a family lies.
+func (d division) contourOf(family int) (tier, index int) {
+	first, _ := d.tier(fine)
+	if family < first {
+		return coarse, family - 1
+	}
+	return fine, family - first
+}
+
+// parent returns that of any family but the first. It comes before its children.
+func (d division) parent(family int) int { return int(d.text()[divisionHead+family]) }
+
+// familyOf returns that of a lane which the division has.
 func (d division) familyOf(lane int) int {
 	if d == (division{}) {
 		return 0
 	}
-	return int(d.text()[1+lane]) - 1
+	return int(d.text()[divisionHead+d.count()+lane]) - 1
 }
 
-// choose returns a bit for each family that has any of some lanes, and whether none of those has any of some others.
-func (d division) choose(lanes, others Lanes) (chosen uint64, ok bool) {
-	familiesOf := func(lanes Lanes) (families uint64) {
-		for lane := range lanes.All {
-			families |= 1 << d.familyOf(lane)
-		}
-		return families
+// branches says how the level of some families is made of those of branches.
+type branches struct {
+	// whole tells whether it begins with that of the first. Of each tier, some contours are then added, and others subtracted.
+	whole       bool
+	plus, minus [tiers]uint64
+}
+
+// choose returns the branches for the families that have any of some lanes, and whether none of those has any of some others.
+func (d division) choose(lanes, others Lanes) (b branches, ok bool) {
+	if d == (division{}) {
+		return b, false
 	}
-	chosen = familiesOf(lanes)
-	return chosen, chosen&familiesOf(others) == 0
+	families := d.text()[divisionHead+d.count():]
+	familiesOf := func(lanes Lanes) (found uint64) {
+		for lane := range lanes.All {
+			found |= 1 << ((families[lane] - 1) % 64)
+		}
+		return found
+	}
+	chosen := familiesOf(lanes)
+	for family := 1; family < d.count(); family++ {
+		own, parents := chosen>>family&1, chosen>>d.parent(family)&1
+		tier, index := d.contourOf(family)
+		b.plus[tier], b.minus[tier] = b.plus[tier]|own&^parents<<index, b.minus[tier]|parents&^own<<index
+	}
+	b.whole = chosen&1 != 0
+	return b, chosen&familiesOf(others) == 0
 }

@@ -1,7 +1,6 @@
 package totals
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -9,23 +8,22 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// A sheaf that has only some lanes of a record reads it in two passes. A sieve leaves their pieces, as a record without levels
-// within its hours. The changes of their families are then added up over all the sheaves of a share, and become levels once.
+// A sheaf that has only some lanes of a record reads it in two passes. A sieve leaves their pieces, as a record that has at most
+// the first branch's levels within its hours. The changes of the other branches are then added up over all the sheaves of a share, and become levels once.
 
 // part is some families of the records that have the same lanes and families.
 type part struct {
-	families uint64
-	// ranks has those of the sheaf's lanes, which are so many, and leftOut all others.
-	ranks, leftOut Lanes
-	lanes          int64
+	branches
+	// ranks has those of the sheaf's lanes, which are so many.
+	ranks Lanes
+	lanes int64
 }
 
-func newPart(of *cast, lanes Lanes, families uint64) *part {
-	p := &part{families: families, lanes: int64(count(both(of.lanes, lanes)))}
+func newPart(of *cast, lanes Lanes, b branches) *part {
+	p := &part{branches: b, lanes: int64(count(both(of.lanes, lanes)))}
 	for rank, lane := range of.laneOf {
 		p.ranks[rank/64] |= lanes[lane/64] >> (lane % 64) & 1 << (rank % 64)
 	}
-	p.leftOut = Lanes{^p.ranks[0], ^p.ranks[1], ^p.ranks[2], ^p.ranks[3]}
 	return p
 }
 
@@ -35,6 +33,40 @@ func (p *part) lanesIn(r *record) int64 {
 		return int64(len(r.laneOf))
 	}
 	return p.lanes
+}
+
+// inTier returns the contours that a part, which may be nil, needs of a tier.
+func (p *part) inTier(tier int) uint64 {
+	if p == nil {
+		return 0
+	}
+	return p.plus[tier] | p.minus[tier]
+}
+
+// takesWhole tells whether a part, which may be nil for all, needs the record's own levels.
+func (p *part) takesWhole() bool { return p == nil || p.whole }
+
+// blocks returns those that have the part's contours.
+func (p *part) blocks() (blocks blockSet) {
+	for tier := range tiers {
+		if p.inTier(tier) != 0 {
+			blocks |= 1<<areasBlock | 1<<(coarseBlock+tier)
+		}
+	}
+	return blocks
+}
+
+// before returns the part's sure level in all the slots of a record before an hour.
+func (p *part) before(r *record, h int) (area int64) {
+	if p.whole {
+		area = r.hours[h].before.level
+	}
+	for tier := range tiers {
+		if p.inTier(tier) != 0 {
+			area += r.contours[tier].Before(p.plus[tier], p.minus[tier], h)
+		}
+	}
+	return area
 }
 
 func hasParts(parts []*part) bool {
@@ -57,9 +89,7 @@ func (s *Sheaf) takesFamilies(span model.Span) bool {
 	if isEmpty(others) {
 		return true
 	}
-	return span.From >= s.Roster.book.undividedTo.Load() && !slices.ContainsFunc(s.Roster.families(), func(f Lanes) bool {
-		return !isEmpty(both(f, s.Lanes)) && !isEmpty(both(f, others))
-	})
+	return span.From >= s.Roster.book.undividedTo.Load() && s.Roster.labelling().separates(s.Lanes, others)
 }
 
 // findParts sets the open sheaf's part of each of its records, or nil where it takes all. It fails if the sheaf cuts a family.
@@ -71,6 +101,7 @@ func (w *Worker) findParts(q *Question) error {
 	}
 	var last *cast
 	var own *part
+	var blocks blockSet
 	for i, r := range slices.Backward(records) {
 		switch {
 		case r == nil || isEmpty(both(r.lanes, others)):
@@ -79,27 +110,23 @@ func (w *Worker) findParts(q *Question) error {
 			records[i] = nil
 			continue
 		case last == nil || last.families != r.families:
-			families, ok := r.families.choose(both(r.lanes, w.sheaf.Lanes), both(r.lanes, others))
+			chosen, ok := r.families.choose(both(r.lanes, w.sheaf.Lanes), both(r.lanes, others))
 			if !ok {
 				b.redivide(w.sheaf.Roster, r)
 				return errUnserved
 			}
-			last, own = r.cast, newPart(r.cast, w.sheaf.Lanes, families)
+			last, own = r.cast, newPart(r.cast, w.sheaf.Lanes, chosen)
+			blocks |= own.blocks()
 		}
 		w.own[i] = own
 	}
-	if !w.checker.checkAll(records, q.familyBlocks(w.sheaf.Roster.pace), q.tick.Load(), b.keeper.now()) {
+	if q.additive() && !q.planFor(w.sheaf.Roster.pace).hasInner {
+		blocks &= 1 << areasBlock
+	}
+	if !w.checker.checkAll(records, blocks, q.tick.Load(), b.keeper.now()) {
 		return errOvertaken
 	}
 	return nil
-}
-
-// familyBlocks returns those that the question reads of a part.
-func (q *Question) familyBlocks(p pace) blockSet {
-	if q.additive() && !slices.ContainsFunc(q.planFor(p).stops, func(s stop) bool { return s.inner }) {
-		return 1 << areasBlock
-	}
-	return 1<<areasBlock | 1<<contoursBlock
 }
 
 // redivide follows a record whose families have failed a question. Those in the heap that have other families than a roster
@@ -113,7 +140,7 @@ func (b *book) redivide(roster *Roster, r *record) {
 	}
 }
 
-// sieve makes a record of a part's pieces, which lasts until the next. It has no levels and no counts. It reuses its memory.
+// sieve makes a record of a part's pieces, which lasts until the next. It has no counts. It reuses its memory.
 type sieve struct {
 	record
 	room [dayHours + 1]hour
@@ -126,7 +153,7 @@ type sieve struct {
 
 // sift keeps the pieces that a part has in the hours from one to before another. Each hour that is used must then be placed.
 func (s *sieve) sift(r *record, p *part, first, end int) {
-	s.cast, s.hours, s.summary, s.from = r.cast, &s.room, r.summary, r.hours[first].pieces
+	s.cast, s.hours, s.codes, s.summary, s.from = r.cast, &s.room, r.codes, r.summary, r.hours[first].pieces
 	s.pieces, s.held = vector.Sift(&s.ranks, s.pieces[:0], r.pieces[s.from:r.hours[end].pieces], (*[4]uint64)(&p.ranks)), s.held[:0]
 	s.heldBefore = [dayHours + 1]uint32{}
 	for h := first; h < end && len(r.held) > 0; h++ {
@@ -142,12 +169,16 @@ func (s *sieve) sift(r *record, p *part, first, end int) {
 // place says where the lists of an hour begin.
 func (s *sieve) place(r *record, h int) *hour {
 	own := &s.room[h]
+	own.codes = r.hours[h].codes
 	own.pieces, own.held = uint32(s.ranks.Before(int(r.hours[h].pieces-s.from))), s.heldBefore[h]
 	return own
 }
 
-// siftHours returns a record with the pieces that a part has in the hours from one to before another, without totals.
+// siftHours returns a record with the pieces that a part, which may be nil, has in the hours from one to before another.
 func (s *sieve) siftHours(r *record, p *part, first, end int) *record {
+	if p == nil {
+		return r
+	}
 	s.sift(r, p, first, end)
 	for h := first; h <= end; h++ {
 		s.place(r, h)
@@ -185,7 +216,10 @@ func (a *adder) sifted(r *record, day int) *record {
 		}
 		total.dark += hourSlots * int64(until-first)
 		if a.values {
-			total.level = r.contours.Before(a.part.families, h)
+			total.level, s.room[h].least, s.room[h].width = a.part.before(r, h), 0, 0
+		}
+		if a.values && a.part.whole {
+			s.room[h].least, s.room[h].width = r.hours[h].least, r.hours[h].width
 		}
 		s.room[h].before, first, pieces, held = total, until, next.pieces, next.held
 	}
@@ -206,50 +240,33 @@ func (c *cast) sumPieces(total *sums, pieces []piece) {
 	addFlagged(total, new(sums), &all[0], c.simplyUnbounded(), 1)
 }
 
-// changes adds up those of families in some hours of a day. It reuses its memory.
-type changes struct {
-	contour.Shape
-	wanted []wantedHour
-	sums   []int64 // a stride for each of those
-}
+// changes adds up those of branches in some hours of a day. It reuses its memory.
+type changes struct{ contour.Sum }
 
-// wantedHour is the first slots of an hour.
-type wantedHour struct{ hour, slots int }
-
-func (c *changes) of(i int) []int64 { return c.sums[i*c.Stride():][:c.Stride()] }
-
-// addUp sets the levels that the parts of some sheaves have in the wanted hours of a day, in some scale, and returns a size
-// that none exceeds. Each sheaf has so many days.
+// addUp sets the levels that the parts of some sheaves have in the wanted hours of a day, but for their first branches. It takes
+// some scale, and returns a size that no level exceeds. Each sheaf has so many days.
 func (c *changes) addUp(records []*record, parts []*part, day, days int, s scale) (size float64) {
-	c.sums = zeroed(c.sums, len(c.wanted)*c.Stride())
+	c.Begin()
 	for i := day; i < len(parts); i += days {
-		if i+2*days < len(parts) && parts[i+2*days] != nil {
-			vector.Prefetch(records[i+2*days].contours.Table)
-		}
-		if i+days < len(parts) && parts[i+days] != nil {
-			c.prefetch(records[i+days], parts[i+days].families)
-		}
-		if parts[i] == nil {
-			continue
-		}
-		r, each := records[i], int64(1)
-		if r.scale != s {
-			each = int64(r.in(s))
-		}
-		for k, own := range c.wanted {
-			r.contours.AddChanges(c.of(k), c.Shape, parts[i].families, own.hour, own.slots, each)
+		for tier := range tiers {
+			if i+2*days < len(parts) && parts[i+2*days].inTier(tier) != 0 {
+				vector.Prefetch(records[i+2*days].contours[tier].Table)
+			}
+			if i+days < len(parts) && parts[i+days].inTier(tier) != 0 {
+				c.Prefetch(&records[i+days].contours[tier], parts[i+days].inTier(tier))
+			}
+			if parts[i].inTier(tier) == 0 {
+				continue
+			}
+			r, each := records[i], int64(1)
+			if r.scale != s {
+				each = int64(r.in(s))
+			}
+			c.Add(&r.contours[tier], parts[i].plus[tier], each)
+			c.Add(&r.contours[tier], parts[i].minus[tier], -each)
 		}
 	}
-	for k, own := range c.wanted {
-		size = max(size, float64(vector.AddUp(c.of(k)[:own.slots])))
-	}
-	return size
-}
-
-func (c *changes) prefetch(r *record, families uint64) {
-	for _, own := range c.wanted {
-		vector.Prefetch(r.contours.Bytes(bits.TrailingZeros64(families), bits.Len64(families), own.hour))
-	}
+	return float64(c.Finish())
 }
 
 // addParts adds the sure levels that the parts of some sheaves have within the hours of the plan's edges.
@@ -258,20 +275,20 @@ func (a *adder) addParts(records []*record, parts []*part, days int) {
 	c.Shape = contour.Shape(a.hourSlots())
 	for day := range days {
 		stops := a.stopsOf(day)
-		c.wanted = c.wanted[:0]
+		c.Wanted = c.Wanted[:0]
 		for i := range stops {
 			if stops[i].inner {
-				c.wanted = append(c.wanted, wantedHour{stops[i].hour, int(a.edges[stops[i].end-1].slot) + 1})
+				c.Wanted = append(c.Wanted, contour.Hour{Hour: stops[i].hour, Slots: int(a.edges[stops[i].end-1].slot) + 1})
 			}
 		}
-		if len(c.wanted) == 0 {
+		if len(c.Wanted) == 0 {
 			continue
 		}
 		c.addUp(records, parts, day, days, a.scale)
 		k := 0
 		for i := range stops {
 			if stops[i].inner {
-				a.addWithin(&stops[i], c.of(k))
+				a.addWithin(&stops[i], c.Levels(k))
 				k++
 			}
 		}
@@ -297,9 +314,9 @@ func (c *curve) addParts(s *changes, in stint) (size float64) {
 	for i := in.day; i < len(c.parts) && !parted; i += c.days {
 		parted = c.parts[i] != nil
 	}
-	s.Shape, s.wanted = contour.Shape(hourSlots), s.wanted[:0]
+	s.Shape, s.Wanted = contour.Shape(hourSlots), s.Wanted[:0]
 	for h, end := c.hoursOf(in); h < end && parted; h++ {
-		s.wanted = append(s.wanted, wantedHour{h, min(in.from+in.n-h*hourSlots, hourSlots)})
+		s.Wanted = append(s.Wanted, contour.Hour{Hour: h, Slots: min(in.from+in.n-h*hourSlots, hourSlots)})
 	}
 	if !parted {
 		return 0
@@ -310,9 +327,9 @@ func (c *curve) addParts(s *changes, in stint) (size float64) {
 // addNarrowParts adds those levels to the room's sure ones.
 func (c *curve) addNarrowParts(room *curveRoom, in stint) {
 	c.addParts(&room.changes, in)
-	for k, own := range room.changes.wanted {
-		sure := room.sure[own.hour*c.hourSlots():][:own.slots]
-		for i, level := range room.changes.of(k)[:own.slots] {
+	for k, own := range room.changes.Wanted {
+		sure := room.sure[own.Hour*c.hourSlots():][:own.Slots]
+		for i, level := range room.changes.Levels(k)[:own.Slots] {
 			sure[i] += int32(level)
 		}
 	}
@@ -325,9 +342,9 @@ func (c *curve) addWideParts(room *curveRoom, to *vector.Sums, in stint) {
 		return
 	}
 	by, ok := to.Room(size*c.unit(), c.places)
-	for k, own := range room.changes.wanted {
-		at := own.hour*c.hourSlots() - in.from
-		levels := room.changes.of(k)[max(-at, 0):own.slots]
+	for k, own := range room.changes.Wanted {
+		at := own.Hour*c.hourSlots() - in.from
+		levels := room.changes.Levels(k)[max(-at, 0):own.Slots]
 		if ok {
 			vector.AddMultiples(to.Units[max(at, 0):], levels, c.unit()*by)
 			continue

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/query/totals/contour"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
@@ -84,12 +85,12 @@ func (m *maker) patchLane(r, old *record, lane int, window model.Span) (ok bool,
 		}
 		r.widen(rank, own.padded())
 	}
+	least, _ := vector.Extremes(m.levels.Units)
+	r.depth = max(r.depth, -least*exact.Power(r.places-m.levels.Places())/r.unit()*float64(len(r.laneOf)))
 	hourSlots := m.draft.hourSlots
 	first, end := int((window.From-r.midnight)/m.period), int((window.To-r.midnight)/m.period)
 	for h := first / hourSlots; h*hourSlots < end; h++ {
-		m.draft.load(old, h)
-		family := m.draft.loadFamily(old, r.families.familyOf(lane), h)
-		if !m.replace(r.cast, h, uint8(rank), family, first-h*hourSlots, end-h*hourSlots) || !m.moveHeld(r.cast, h) {
+		if !m.replace(r.cast, h, uint8(rank), m.draft.loadBranches(old, lane, h), first-h*hourSlots, end-h*hourSlots) || !m.moveHeld(r.cast, h) {
 			return false, nil
 		}
 	}
@@ -97,20 +98,21 @@ func (m *maker) patchLane(r, old *record, lane int, window model.Span) (ok bool,
 }
 
 // replace puts the tracer's pieces in place of those that a rank has in some slots, which are counted from an hour of the
-// draft and may reach beyond it. It adds to the levels of the rank's family too. It fails if a level does not fit the scale of a cast.
-func (m *maker) replace(c *cast, h int, rank uint8, family []int64, from, to int) (ok bool) {
+// draft and may reach beyond it. It adds to the levels of some branches. It fails if a level does not fit the scale of a cast.
+func (m *maker) replace(c *cast, h int, rank uint8, branches [][]int64, from, to int) (ok bool) {
 	d := &m.draft
-	levels, each := d.levelsOf(h), exact.Power(c.places-m.levels.Places())
+	each := exact.Power(c.places - m.levels.Places())
 	for _, p := range d.pieces[h] {
 		if p.rank() != rank || weights[p.kind()].doubt == noDoubt {
 			continue
 		}
 		for slot := max(p.from(), from); slot < min(p.to(), to); slot++ {
 			digits := m.levels.Units[slot-from] * each
-			levels[slot] += int64(digits) >> (c.shift & 63)
-			family[slot] += int64(digits) >> (c.shift & 63)
-			if math.Abs(digits)+float64(max(levels[slot], -levels[slot], family[slot], -family[slot])<<(c.shift&63)) >= contour.Most || int64(digits)&(1<<c.shift-1) != 0 {
-				return false
+			for _, levels := range branches {
+				levels[slot] += int64(digits) >> (c.shift & 63)
+				if math.Abs(digits)+math.Abs(float64(levels[slot]<<(c.shift&63))) >= contour.Most || int64(digits)&(1<<c.shift-1) != 0 {
+					return false
+				}
 			}
 		}
 	}

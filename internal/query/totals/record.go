@@ -43,8 +43,8 @@ type lists struct {
 	// counts has each of the dayCounts for each rank, as one row after another.
 	counts   []uint16
 	silences []silence // of intricate lanes, lane by lane
-	// contours has the sure level of each family.
-	contours contour.Day
+	// contours has the sure levels of the branches; see families.go.
+	contours [tiers]contour.Day
 	summary
 }
 
@@ -52,7 +52,7 @@ type lists struct {
 type summary struct {
 	midnight int64
 	// size is no less than the level, or what the doubts add to it, in any slot. The families that lie below 0 add up to no
-	// more than depth, so no sum of families is larger than both together.
+	// more than twice the depth: once for what was derived, and once for what was patched.
 	size, depth float64
 	// sparse has the lanes with holes that neither pieces nor silences may count, and blind those that were [model.LevelSource.Blind].
 	sparse, blind tile.Set
@@ -308,7 +308,7 @@ func (r *record) bytes() int64 {
 		return 0
 	}
 	own := 4*cap(r.pieces) + int(unsafe.Sizeof(heldLevel{}))*cap(r.held) + cap(r.codes) + 2*cap(r.counts) + 6*cap(r.silences)
-	own += cap(r.contours.Table) + int(unsafe.Sizeof(*r.hours))
+	own += cap(r.contours[coarse].Table) + cap(r.contours[fine].Table) + int(unsafe.Sizeof(*r.hours))
 	if r.place != nil {
 		own = int(unsafe.Sizeof(*r.place))
 	}

@@ -32,9 +32,8 @@ type Roster struct {
 	// unusual has the intricate lanes whose holes are always counted from their timelines.
 	unusual Lanes
 	// unfit has the lanes whose facts have been found not to suit a record.
-	unfit Lanes
-	// families divides the fit lanes.
-	families func() []Lanes
+	unfit     Lanes
+	labelling func() *labelling
 }
 
 // pace is the length of a slot, and that of a row, in which a lane has at most one reading.
@@ -88,7 +87,7 @@ func newRoster(b *book, declared []catalog.Source, revision uint64, horizon int6
 			include(&r.unusual, lane)
 		}
 	}
-	r.families = sync.OnceValue(r.findFamilies)
+	r.labelling = sync.OnceValue(r.chooseLabels)
 	return r
 }
 

@@ -19,7 +19,7 @@ const fileDays = view.DerivedDays * model.Day
 
 // meaning must rise whenever a record of the same facts gets other bytes. Files with another, or from another kind of
 // processor, count as absent.
-const meaning = 2
+const meaning = 3
 
 var layout = func() uint64 {
 	order := binary.NativeEndian.Uint64([]byte("LCNTOTAL"))
@@ -31,7 +31,8 @@ const (
 	figuresBlock = iota // all that whole hours need
 	slotsBlock
 	areasBlock // of the families
-	contoursBlock
+	coarseBlock
+	fineBlock
 	blockKinds
 )
 
@@ -50,13 +51,14 @@ type column struct {
 	}
 }
 
-const columnCount = 8
+const columnCount = 10
 
 func (r *record) columns() [columnCount]column {
 	return [...]column{
 		{figuresBlock, hoursOf{r}}, {figuresBlock, listOf(&r.counts)}, {figuresBlock, listOf(&r.silences)},
 		{slotsBlock, listOf(&r.pieces)}, {slotsBlock, listOf(&r.held)}, {slotsBlock, listOf(&r.codes)},
-		{areasBlock, listOf(&r.contours.Table)}, {contoursBlock, listOf(&r.contours.Hours)},
+		{areasBlock, listOf(&r.contours[coarse].Table)}, {coarseBlock, listOf(&r.contours[coarse].Hours)},
+		{areasBlock, listOf(&r.contours[fine].Table)}, {fineBlock, listOf(&r.contours[fine].Hours)},
 	}
 }
 

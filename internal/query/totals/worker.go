@@ -83,7 +83,7 @@ func extentOf(records []*record) (e extent) {
 	}
 	for _, r := range records {
 		if r != nil {
-			e.size, e.lanes = max(e.size, max(r.size+r.depth, 1)*r.in(e.scale)), max(e.lanes, int64(len(r.laneOf)))
+			e.size, e.lanes = max(e.size, max(r.size+2*r.depth, 1)*r.in(e.scale)), max(e.lanes, int64(len(r.laneOf)))
 		}
 	}
 	return e

@@ -65,22 +65,24 @@ func appendNumber(dst []byte, n int64, size int) []byte {
 	return binary.LittleEndian.AppendUint64(dst, uint64(n))[:len(dst)+size]
 }
 
-// Before returns the sum of a set of levels in all slots before an hour, which may be the day's end. It may wrap around.
-func (d *Day) Before(levels uint64, hour int) (area int64) {
+// Before returns the sum of one set of levels less that of another, in all slots before an hour, which may be the day's end. It may
+// wrap around.
+func (d *Day) Before(plus, minus uint64, hour int) (area int64) {
 	if hour == 0 {
 		return 0
 	}
 	size := int(d.Table[1])
 	entry := size + int(d.Table[2])
 	row := d.Table[tableHead+(hour-1)*int(d.Table[0])*entry:]
-	for ; levels != 0; levels &= levels - 1 {
-		area += number(row[bits.TrailingZeros64(levels)*entry:], size)
+	for levels := plus | minus; levels != 0; levels &= levels - 1 {
+		level := bits.TrailingZeros64(levels)
+		area += number(row[level*entry:], size) * (int64(plus>>level&1) - int64(minus>>level&1))
 	}
 	return area
 }
 
-// Bytes returns those of an hour of the levels from one to before another.
-func (d *Day) Bytes(first, end, hour int) []byte {
+// bytes returns those of an hour of the levels from one to before another.
+func (d *Day) bytes(first, end, hour int) []byte {
 	size, entry := int(d.Table[2]), int(d.Table[1])+int(d.Table[2])
 	row, from := tableHead+hour*int(d.Table[0])*entry-size, int64(0)
 	if hour+first > 0 {
@@ -89,30 +91,26 @@ func (d *Day) Bytes(first, end, hour int) []byte {
 	return d.Hours[from:number(d.Table[row+end*entry:], size)]
 }
 
-// AddChanges adds by how much a set of levels changes in each of the first slots of an hour, times a factor. The first changes
+// addChanges adds by how much the level of an hour's bytes changes in each of its first slots, times a factor. The first changes
 // from 0. The list has the stride of the shape, and what is left in it after those slots means nothing.
-func (d *Day) AddChanges(to []int64, s Shape, levels uint64, hour, slots int, factor int64) {
-	slotBits, blocks, wanted := s.slotBits()&63, s.Stride()/vector.Block, to[:Shape(slots).Stride()]
-	for ; levels != 0; levels &= levels - 1 {
-		level := bits.TrailingZeros64(levels)
-		b := d.Bytes(level, level+1, hour)
-		if len(b) == 0 {
-			continue
-		}
-		width, size := int(b[0]&31), int(b[1])
-		if width > 0 {
-			vector.AddPacked(wanted, b[hourHead:], width, int32(lean(b[0]>>5).least(width)), factor)
-		}
-		for jumps := b[hourHead+blocks*width:]; len(jumps) > 0; jumps = jumps[size:] {
-			jump := number(jumps, size)
-			to[jump&(1<<slotBits-1)] += jump >> slotBits * factor
-		}
+func (s Shape) addChanges(to []int64, b []byte, slots int, factor int64) {
+	if len(b) == 0 {
+		return
+	}
+	width, size, slotBits := int(b[0]&31), int(b[1]), s.slotBits()&63
+	if width > 0 {
+		vector.AddPacked(to[:Shape(slots).Stride()], b[hourHead:], width, int32(lean(b[0]>>5).least(width)), factor)
+	}
+	spare, room := uint(64-8*size)&63, b[:len(b)+8]
+	for at := hourHead + len(to)/vector.Block*width; at < len(b); at += size {
+		jump := int64(binary.LittleEndian.Uint64(room[at:at+8])) << spare >> spare
+		to[jump&(1<<slotBits-1)] += jump >> slotBits * factor
 	}
 }
 
 // Levels sets one level in each slot of an hour. The list has the stride of the shape.
 func (d *Day) Levels(dst []int64, s Shape, level, hour int) {
 	clear(dst)
-	d.AddChanges(dst, s, 1<<level, hour, int(s), 1)
+	s.addChanges(dst, d.bytes(level, level+1, hour), int(s), 1)
 	vector.AddUp(dst[:s])
 }

@@ -5,8 +5,6 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 // wander returns a day of levels that drift, stand still, drop to 0 and leap.
@@ -51,17 +49,20 @@ func TestADayGivesBackEverySumOfLevelsAndItsArea(t *testing.T) {
 		var area int64
 		w.Begin(len(levels))
 		for hour := range dayHours {
-			got, want, slots := make([]int64, s.Stride()), make([]int64, s), 1+rng.IntN(int(s))
+			want, slots := make([]int64, s), 1+rng.IntN(int(s))
 			for i, own := range levels {
 				for slot, level := range own[hour*int(s):][:int(s)*int(set>>i&1)] {
 					want[slot], area = want[slot]+level*factor, area+level
 				}
 				w.Copy(&d)
 			}
-			d.AddChanges(got, s, set, hour, slots, factor)
-			vector.AddUp(got)
-			if !slices.Equal(got[:slots], want[:slots]) || d.Before(set, hour+1) != area {
-				t.Fatalf("hour %d has %v and ends with the area %d, and not %v and %d", hour, got[:slots], d.Before(set, hour+1), want[:slots], area)
+			sum := Sum{Shape: s, Wanted: []Hour{{rng.IntN(dayHours), 1}, {hour, slots}}}
+			sum.Begin()
+			sum.Add(&d, set, factor)
+			sum.Finish()
+			got := sum.Levels(1)
+			if !slices.Equal(got[:slots], want[:slots]) || d.Before(set, 0, hour+1) != area || d.Before(0, set, hour+1) != -area {
+				t.Fatalf("hour %d has %v and ends with the area %d, and not %v and %d", hour, got[:slots], d.Before(set, 0, hour+1), want[:slots], area)
 			}
 		}
 		if !reflect.DeepEqual(w.Finish(), d) {

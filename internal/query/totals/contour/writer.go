@@ -25,8 +25,8 @@ func (w *Writer) Begin(levels int) { w.levels, w.entries, w.hours = levels, w.en
 // Copy adds the next hour of a level as another day has it.
 func (w *Writer) Copy(d *Day) {
 	hour, level := len(w.entries)/w.levels, len(w.entries)%w.levels
-	w.hours = append(w.hours, d.Bytes(level, level+1, hour)...)
-	w.endHour(d.Before(1<<level, hour+1) - d.Before(1<<level, hour))
+	w.hours = append(w.hours, d.bytes(level, level+1, hour)...)
+	w.endHour(d.Before(1<<level, 0, hour+1) - d.Before(1<<level, 0, hour))
 }
 
 func (w *Writer) endHour(area int64) {
