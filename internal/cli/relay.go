@@ -39,6 +39,7 @@ type relayCmd struct {
 	WholeAfter       client.Duration `placeholder:"DURATION" help:"Say that the sender loses no part of a scrape, and delivers all within this time. Sums need this if the sender filters series, or does not count them."`
 	WholeBefore      time.Time       `placeholder:"TIME" help:"Say that no part of the scrapes before this time was lost with another spool, or around an upgrade. An example is 2026-03-01T12:00:00Z."`
 	PassLabel        []string        `placeholder:"NAME" help:"Labels of the series that become those of their machines, such as gpu,rack."`
+	Pool             []string        `sep:"none" placeholder:"NAME{LABELS},size=N[,command=COMMAND]" help:"Machines that come and go, such as cloud{pool=\"cloud\"},size=2000: their labels, and the most at a time. Each is off while the --sender lists, or the bash command's output, lack it. One that lives only between two of those, and sends nothing, is never seen. May be repeated."`
 	Listen           string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`
 	SecretFile       string          `placeholder:"FILE" help:"File with the bearer token that senders must present."`
 	AllowUser        []string        `placeholder:"USER" help:"Without a secret, the users who may send besides this one and root, such as prometheus; or all."`
@@ -93,7 +94,10 @@ func (c *relayCmd) configure(log *slog.Logger) error {
 // configureNames does so for the flags that say what is stored, and as what.
 func (c *relayCmd) configureNames(log *slog.Logger) error {
 	cfg := relay.Config{MachineLabel: c.MachineLabel, ReplicaLabels: c.ReplicaLabel, Interval: c.Interval, Log: log}
-	cfg.Unnamed, cfg.PassLabels = c.unnamed(), c.PassLabel
+	if err := c.configurePools(&cfg); err != nil {
+		return err
+	}
+	cfg.Unnamed = c.unnamed()
 	cfg.DistinctLabels, cfg.Site, cfg.OneSite = c.DistinctLabel, c.Site, c.OneSite
 	if c.WholeAfter < 0 {
 		return errors.New("--whole-after: give a length such as 6s")
@@ -104,7 +108,7 @@ func (c *relayCmd) configureNames(log *slog.Logger) error {
 	}
 	cfg.Names, c.names, cfg.WholeAfter, cfg.WholeBefore = names, &names, c.WholeAfter, c.WholeBefore.UnixMilli()
 	labels := map[string]string{}
-	for _, name := range c.PassLabel {
+	for _, name := range cfg.PassLabels {
 		labels[name] = "any"
 	}
 	maps.Copy(labels, c.Label)
@@ -124,7 +128,7 @@ func (c *relayCmd) configureNames(log *slog.Logger) error {
 		return err
 	}
 	c.cfg, c.limits = cfg, limits
-	return nil
+	return cfg.CheckPools()
 }
 
 // serve runs a relay that has been configured, until ctx ends.

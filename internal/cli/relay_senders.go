@@ -8,14 +8,16 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 
+	"github.com/lacuna-archive/lacuna/internal/feed/pool"
 	"github.com/lacuna-archive/lacuna/internal/feed/sender"
 )
 
 // configureSenders gives the relay a reader for each --sender.
 func (c *relayCmd) configureSenders() (err error) {
-	var cfg sender.Config
+	cfg := sender.Config{ReadsDiscovery: slices.ContainsFunc(c.cfg.Pools, func(p pool.Pool) bool { return p.Command == "" })}
 	_, cfg.ReceiverPort, _ = net.SplitHostPort(c.Listen) // a wrong address is refused when the relay listens
 	cfg.Secret, cfg.TLS, err = readCredentials("sender", c.SenderSecretFile, c.SenderCA)
 	if err != nil {

@@ -16,20 +16,20 @@ import (
 // outputOf runs a command, and returns the beginning of what it printed. It does not wait for the end of the output,
 // which a daemon that the command started may hold open for ever, as ssh's connection sharing does. Nor does it give
 // the output a time limit of its own, which a busy machine would miss: all that it wrote is in the pipe by then.
-func outputOf(ctx context.Context, cmd *exec.Cmd) (head, error) {
-	out, err := newCapture()
+func outputOf(ctx context.Context, cmd *exec.Cmd, most int) (head, error) {
+	out, err := newCapture(most)
 	if err != nil {
-		return nil, err
+		return head{}, err
 	}
 	defer out.reader.Close()
-	complaint, err := newCapture()
+	complaint, err := newCapture(headSize)
 	if err != nil {
-		return nil, errors.Join(err, out.finish())
+		return head{}, errors.Join(err, out.finish())
 	}
 	defer complaint.reader.Close()
 	cmd.Stdout, cmd.Stderr = out.writer, complaint.writer
 	if err := errors.Join(cmd.Run(), out.finish(), complaint.finish()); err != nil {
-		return nil, fmt.Errorf("%w: %s", err, complaint.text())
+		return head{}, fmt.Errorf("%w: %s", err, complaint.text())
 	}
 	if out.text() == "" { // a process that outlives the shell may yet print it, as in "squeue > >(wc -l)"
 		defer context.AfterFunc(ctx, out.interrupt)()
@@ -45,12 +45,12 @@ type capture struct {
 	stopped        chan struct{}
 }
 
-func newCapture() (*capture, error) {
+func newCapture(most int) (*capture, error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
-	c := &capture{reader: reader, writer: writer, stopped: make(chan struct{})}
+	c := &capture{head: head{most: most}, reader: reader, writer: writer, stopped: make(chan struct{})}
 	go func() {
 		defer close(c.stopped)
 		_, _ = io.Copy(&c.head, reader) // finish interrupts it, and reads the rest
@@ -81,13 +81,16 @@ func (c *capture) finish() error {
 }
 
 // head keeps the beginning of a command's output.
-type head []byte
+type head struct {
+	bytes []byte
+	most  int
+}
 
 const headSize = 512
 
 func (h *head) Write(b []byte) (int, error) {
-	*h = append(*h, b[:min(len(b), headSize-len(*h))]...)
+	h.bytes = append(h.bytes, b[:min(len(b), h.most-len(h.bytes))]...)
 	return len(b), nil
 }
 
-func (h head) text() string { return strings.TrimSpace(string(h)) }
+func (h head) text() string { return strings.TrimSpace(string(h.bytes)) }

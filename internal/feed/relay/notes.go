@@ -186,6 +186,9 @@ func (r *Relay) loadNotes(hasSources bool) error {
 		case n.kind == awaitedNote:
 			r.resumeAwaited(&n, now)
 			return nil
+		case n.kind == memberNote:
+			r.resumeMember(&n)
+			return nil
 		case n.kind == censusNote:
 			r.resumeCensus(&n, now)
 			return nil
@@ -304,6 +307,8 @@ const (
 	recalledNote
 	// See awaited.go for this one.
 	awaitedNote
+	// memberNote is named by a machine and its pool; see pools.go.
+	memberNote
 )
 
 // name names a source in the spool.
@@ -337,6 +342,7 @@ type note struct {
 	sites      siteValues
 	recalled   recalled
 	awaited    awaitedTarget
+	member     string
 }
 
 func (n *note) encode() []byte {
@@ -413,6 +419,8 @@ func (n *note) code(c *coder) {
 		c.ints(&n.recalled.to)
 	case awaitedNote:
 		n.awaited.code(c)
+	case memberNote:
+		c.texts(&n.member)
 	case sitesNote:
 		n.sites.code(c)
 	case sendersNote:

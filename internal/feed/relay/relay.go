@@ -37,9 +37,11 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/exporter"
 	"github.com/lacuna-archive/lacuna/internal/feed/health"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
+	"github.com/lacuna-archive/lacuna/internal/feed/pool"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/sender"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Config says which samples a relay takes, and from whom.
@@ -64,6 +66,9 @@ type Config struct {
 	DistinctLabels []string
 	// Senders has a reader for each sender whose address is known.
 	Senders []*sender.Reader
+	// Pools have machines that come and go. PassLabels must have their labels. RunCommand returns the output of a roster's command.
+	Pools      []pool.Pool
+	RunCommand func(ctx context.Context, command string) (string, error)
 	// OneSite says that all targets belong to the spool's Site, whatever values their label site has.
 	Site    string
 	OneSite bool
@@ -107,6 +112,7 @@ type Relay struct {
 	siblings    siblings
 	spellings   spellings
 	watch       watch
+	keepers     []*pool.Keeper
 	// labels holds the [machineLabels] of each machine. Once the relay runs, it changes only with a transaction.
 	labels sync.Map
 	// scraped has the job and the instance of each of the Exporters.
@@ -235,7 +241,15 @@ func New(cfg Config) *Relay {
 	}
 	if cfg.Spool != nil {
 		hasSources := false
-		cfg.Spool.Each(func(machine string, source *spool.Source) { hasSources = true; r.resume(machine, source) })
+		cfg.Spool.Each(func(machine string, source *spool.Source) {
+			if !wire.IsPoolMachine(machine) {
+				hasSources = true
+				r.resume(machine, source)
+			}
+		})
+		for i := range cfg.Pools {
+			r.keepers = append(r.keepers, r.newKeeper(&cfg.Pools[i]))
+		}
 		r.joinTwinOutlets()
 		r.unreadable = r.loadNotes(hasSources)
 		r.prepareEnrolment(hasSources)
@@ -288,6 +302,9 @@ func (r *Relay) Run(ctx context.Context) {
 		background.Go(func() { r.keepScraping(ctx, e) })
 	}
 	background.Go(func() { r.keepEnding(ctx) })
+	for _, k := range r.keepers {
+		background.Go(func() { k.Run(ctx) })
+	}
 	for i, s := range r.Senders {
 		background.Go(func() { r.keepReading(ctx, s) })
 		background.Go(func() { r.keepRecalling(ctx, i) })

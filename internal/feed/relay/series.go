@@ -256,6 +256,7 @@ func (r *request) deliverUps(ups []arrival) {
 		if len(up.doubtful) > 0 {
 			r.proofs = append(r.proofs, up.identity)
 		}
+		r.tellPools(&up)
 		machine := r.machineOfUp(&up)
 		for _, rule := range r.sums {
 			if machine != "" && len(up.samples) > 0 && r.mayFeed(rule, up.labels) {

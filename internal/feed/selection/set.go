@@ -134,6 +134,22 @@ func (set Set) Profile(target map[string]string) (rules []scrape.Rule) {
 	return rules
 }
 
+// OpenProfile returns the rules, with those of reports, of any target that has some labels and perhaps others.
+func (set Set) OpenProfile(labels map[string]string) []scrape.Rule {
+	rules := set.Profile(labels)
+	for _, report := range reports {
+		if !slices.ContainsFunc(set.For(labels), func(s *Selector) bool { return s.mayGive(report) }) {
+			continue
+		}
+		rule := scrape.Rule{Metric: report, Min: new(0.0), MaxSeries: 1}
+		if report == Up {
+			rule.Max = new(1.0)
+		}
+		rules = append(rules, rule)
+	}
+	return rules
+}
+
 // ReportProfile is Profile for the target of one report.
 func (set Set) ReportProfile(report string, target map[string]string) (rules []scrape.Rule) {
 	for _, s := range set {

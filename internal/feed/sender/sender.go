@@ -26,6 +26,8 @@ type Config struct {
 	TLS    *tls.Config
 	// ReceiverPort is the port of the receiver on whose behalf the sender is read. It tells which remote_write entries matter.
 	ReceiverPort string
+	// ReadsDiscovery has each reading include the [Discovery].
+	ReadsDiscovery bool
 }
 
 // State is one reading of a sender. It never changes.
@@ -37,7 +39,9 @@ type State struct {
 	Filtering      Filtering
 	// Lossy has the recorded metrics whose rules merge series or take labels off, each with the labels that its rule names as lost.
 	Lossy map[string]Loss
-	Clock Clock
+	// Clock is that of the first reply, and Listed that of the one with the targets.
+	Clock, Listed Clock
+	Discovery     Discovery
 }
 
 // Target is an endpoint that the sender scrapes.
@@ -69,6 +73,8 @@ type Reader struct {
 	base   *url.URL
 	client *http.Client
 	latest atomic.Pointer[State]
+	// failures counts the readings that have failed.
+	failures atomic.Int64
 	// server has the settings of the latest state, if the sender stores what it scrapes and shows its filters.
 	server atomic.Pointer[settings]
 }
@@ -100,6 +106,17 @@ func (r *Reader) Close() { r.client.CloseIdleConnections() }
 
 // Read replaces the latest state, unless it fails.
 func (r *Reader) Read(ctx context.Context) error {
+	err := r.read(ctx)
+	if err != nil {
+		r.failures.Add(1)
+	}
+	return err
+}
+
+// Failures counts the readings that have failed.
+func (r *Reader) Failures() int64 { return r.failures.Load() }
+
+func (r *Reader) read(ctx context.Context) error {
 	var config struct {
 		YAML string `json:"yaml"`
 	}
@@ -121,7 +138,10 @@ func (r *Reader) Read(ctx context.Context) error {
 		return err
 	}
 	state.ExternalLabels, state.Filtering = settings.externalNames(), settings.filtering()
-	state.Targets, err = r.readTargets(ctx, settings)
+	state.Targets, state.Listed, err = r.readTargets(ctx, settings)
+	if err == nil && r.cfg.ReadsDiscovery { // after the list, so that it has every failure before that
+		state.Discovery, err = r.readDiscovery(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -133,20 +153,20 @@ func (r *Reader) Read(ctx context.Context) error {
 	return nil
 }
 
-func (r *Reader) readTargets(ctx context.Context, s *settings) (all []Target, _ error) {
+func (r *Reader) readTargets(ctx context.Context, s *settings) (all []Target, _ Clock, _ error) {
 	var list struct {
 		Active []struct {
 			Labels     map[string]string `json:"labels"`
 			LastScrape time.Time         `json:"lastScrape"`
 		} `json:"activeTargets"`
 	}
-	_, err := r.getData(ctx, "/api/v1/targets", "state=active", &list)
+	clock, err := r.getData(ctx, "/api/v1/targets", "state=active", &list)
 	for _, listed := range list.Active {
 		if labels := s.sentAs("up", listed.Labels); labels != nil {
 			all = append(all, Target{labels, max(listed.LastScrape.UnixMilli(), 0)})
 		}
 	}
-	return all, err
+	return all, clock, err
 }
 
 // getData reads the data of a reply of the Prometheus API.
