@@ -93,6 +93,7 @@ func (s *Catalog) SelectTargetsNamed(names, matchers Matchers) []Selected {
 // SelectTargetsNamedIn is SelectTargetsNamed within the slices with some ids.
 func (s *Catalog) SelectTargetsNamedIn(ids []uint32, names, matchers Matchers) (found []Selected) {
 	f := newNamesFilter(names, matchers)
+	f.in = s
 	for _, id := range ids {
 		found = append(found, f.apply(s.slices[id]))
 	}

@@ -122,17 +122,20 @@ func (s *Catalog) selectTargets(f *targetFilter) (found []Selected) {
 	if !s.hasTargets {
 		return nil
 	}
+	f.in = s
 	s.match(f.always, func(slice *Slice, _ members) {
 		if selected := f.apply(slice); len(selected.Sources) > 0 {
 			found = append(found, selected)
 		}
 	})
-	return found
+	return s.withPools(found, f)
 }
 
 // SelectTargetsIn is SelectTargets within the slice with that id.
 func (s *Catalog) SelectTargetsIn(slice uint32, metric string, matchers Matchers) Selected {
-	return newTargetFilter(metric, matchers).apply(s.slices[slice])
+	f := newTargetFilter(metric, matchers)
+	f.in = s
+	return f.apply(s.slices[slice])
 }
 
 // MayHaveTargets is false only if no machine has one.
@@ -155,12 +158,16 @@ type targetFilter struct {
 	hashes [][]uint32
 	// candidates, unless it is nil, narrows [AnyMetric].
 	candidates func(Profile) Candidates
+	// testsNames says that a matcher is of machines. Pools then pass by the machines of the catalog that it is in, if that is set.
+	testsNames bool
+	in         *Catalog
 }
 
 func newTargetFilter(metric string, matchers Matchers) *targetFilter {
 	always := slices.DeleteFunc(slices.Clone(matchers), func(m *Matcher) bool { return !IsAlwaysFixed(m.Name) })
 	f := &targetFilter{metric: metric, tests: newFilter(matchers), always: always, hashes: make([][]uint32, len(matchers))}
 	for i, t := range f.tests {
+		f.testsNames = f.testsNames || t.Name == MachineLabel
 		for _, value := range t.values() {
 			f.hashes[i] = append(f.hashes[i], hashOfValue(value))
 		}
@@ -173,6 +180,9 @@ func (f *targetFilter) apply(slice *Slice) Selected {
 	none, all := Selected{Slice: slice}, slice.Targets()
 	if len(all) == 0 || len(f.metric) > scrape.MaxNameBytes {
 		return none
+	}
+	if f.needsEachOf(slice) {
+		return f.applyToEach(slice)
 	}
 	narrowest, hashes, first := f.narrowestColumn(slice)
 	if first == len(all) {
@@ -234,7 +244,7 @@ func (f *targetFilter) passes(s Source) bool { return f.matches(s) && f.answersF
 
 func (f *targetFilter) matches(s Source) bool {
 	for i := range f.tests {
-		if value := s.FixedLabel(f.tests[i].Name); value != "" && !f.tests[i].passes(value) {
+		if value := s.FixedLabel(f.tests[i].Name); value != "" && !f.tests[i].passes(value) && !f.mayHide(s, f.tests[i].Matcher) {
 			return false
 		}
 	}

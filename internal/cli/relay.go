@@ -51,6 +51,8 @@ type relayCmd struct {
 
 	cfg    relay.Config
 	limits map[string]spool.Limits
+	// senders is [Console.Senders].
+	senders http.RoundTripper
 }
 
 // shortestSecret keeps a secret from being guessed.
@@ -58,6 +60,7 @@ const shortestSecret = 16
 
 func (c *relayCmd) Run(ctx context.Context, console *Console, reread rereadFlags) error {
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
+	c.senders = console.Senders
 	switch err := c.configure(log); {
 	case err != nil:
 		return err
@@ -153,6 +156,9 @@ func (c *relayCmd) serveOnce(ctx context.Context, console *Console) error {
 	return c.spoolWhile(ctx, "relay", c.limits, c.cfg.Log, func(ctx context.Context, readings *spool.Spool) error {
 		cfg := c.cfg
 		cfg.Spool = readings
+		if console.RunCommand != nil {
+			cfg.RunCommand = console.RunCommand
+		}
 		handler := relay.New(cfg)
 		err := c.answer(ctx, listener, scheme, handler, handler.Run)
 		if err == nil && ctx.Err() == nil {

@@ -17,7 +17,7 @@ import (
 
 // configureSenders gives the relay a reader for each --sender.
 func (c *relayCmd) configureSenders() (err error) {
-	cfg := sender.Config{ReadsDiscovery: slices.ContainsFunc(c.cfg.Pools, func(p pool.Pool) bool { return p.Command == "" })}
+	cfg := sender.Config{Transport: c.senders, ReadsDiscovery: slices.ContainsFunc(c.cfg.Pools, func(p pool.Pool) bool { return p.Command == "" })}
 	_, cfg.ReceiverPort, _ = net.SplitHostPort(c.Listen) // a wrong address is refused when the relay listens
 	cfg.Secret, cfg.TLS, err = readCredentials("sender", c.SenderSecretFile, c.SenderCA)
 	if err != nil {

@@ -64,6 +64,9 @@ type Console struct {
 	Transport http.RoundTripper
 	Listen    func(address string) (net.Listener, error)
 	Machine   *Machine
+	// Senders and RunCommand replace the way to those of a relay, and the shell for its rosters.
+	Senders    http.RoundTripper
+	RunCommand func(ctx context.Context, command string) (string, error)
 }
 
 // Exit codes.

@@ -51,14 +51,16 @@ func (k *Keeper) settleArrivals(ctx context.Context) error {
 	for _, name := range names {
 		m := k.members[name] // which its visits have kept
 		m.Visits = slices.DeleteFunc(m.Visits, func(v *visit) bool {
-			before := v.Span
+			before, counted := v.Span, int64(model.Forever)
 			if !m.isEnding() { // or the listing may be outdated
-				v.To = min(v.To, k.countedFrom(v, known[name], standings[name], now))
+				counted = k.countedFrom(v, known[name], standings[name], now)
 			}
+			v.To = min(v.To, counted)
 			if now-v.From > keepFor && v.To != model.Forever {
 				k.Listed, v.To = without(k.Listed, []model.Span{v.Span}), v.From
 			}
-			if !v.Empty() && !v.isMissed && now > v.Due+k.Interval+2*k.Settling && missed[name] == 0 {
+			isSilent := counted != model.Forever || standings[name].Last < v.From // and not only waiting for the spool to declare it
+			if !v.Empty() && !v.isMissed && isSilent && now > v.Due+k.Interval+2*k.Settling && missed[name] == 0 {
 				missed[name], v.isMissed = min(v.Seen, v.Due), true
 			}
 			if v.Span != before {

@@ -1,8 +1,8 @@
 package pool
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -45,80 +45,6 @@ func (l *Leave) Follows(last int64) bool {
 // Slack returns how much later than it was due a reading may be.
 func (l *Leave) Slack() int64 { return l.interval / 10 }
 
-// Report is a sample of a member's up, or its stale marker.
-type Report struct {
-	Machine string
-	// Target is a hash of its labels.
-	Target uint64
-	Time   int64
-	// IsUp is for a scrape that succeeded. IsPrompt is for a marker that has the time of the removal, and not that of the next scrape.
-	IsUp, IsMarker, IsPrompt bool
-}
-
-// reports has the time of a target's last scrape, and whether its sender has said that it took no later one.
-type reports struct {
-	last       int64
-	hasStopped bool
-}
-
-// Hear takes in a report.
-func (k *Keeper) Hear(r Report) {
-	k.heardMu.Lock()
-	defer k.heardMu.Unlock()
-	k.heard = append(k.heard, r)
-}
-
-func (k *Keeper) noteReports() {
-	k.heardMu.Lock()
-	heard := k.heard
-	k.heard = nil
-	k.heardMu.Unlock()
-	for _, r := range heard {
-		if r.IsUp || k.members[r.Machine] != nil {
-			k.hear(k.member(r.Machine), r)
-		}
-	}
-}
-
-func (l *ledger) hear(m *member, r Report) {
-	if m.targets == nil {
-		m.targets = map[uint64]*reports{}
-	}
-	target := m.targets[r.Target]
-	switch {
-	case !r.IsMarker && (target == nil || r.Time > target.last):
-		m.targets[r.Target] = &reports{last: r.Time}
-	case r.IsMarker && target != nil && r.Time > target.last:
-		target.hasStopped = r.Time-target.last < l.interval || !r.IsPrompt && !cadence.Silent(r.Time-target.last, l.interval)
-	}
-	for _, a := range m.Absences {
-		if r.IsUp && a.HasEnded && a.Due == 0 && r.Time >= a.End { // the reading brings it back
-			*a, l.changed[m.Name] = Absence{Listed: r.Time, From: max(r.Time, a.To), To: a.To}, true
-		}
-		a.retry = retry{}
-	}
-}
-
-// noteStop gives a member's absences the last scrape of its targets, once all that ran to the end have stopped.
-func (l *ledger) noteStop(m *member) {
-	newest, first := int64(0), int64(model.Forever)
-	for _, target := range m.targets {
-		newest = max(newest, target.last)
-	}
-	maps.DeleteFunc(m.targets, func(_ uint64, t *reports) bool { return t.hasStopped && t.last+l.interval <= newest })
-	for _, target := range m.targets {
-		if !target.hasStopped {
-			return
-		}
-		first = min(first, target.last)
-	}
-	for _, a := range m.Absences {
-		if a.Stopped == 0 && first <= a.From {
-			a.Stopped, l.changed[m.Name] = first, true
-		}
-	}
-}
-
 // isEnding tells whether the archive has been asked for an end, and has not answered.
 func (m *member) isEnding() bool {
 	return slices.ContainsFunc(m.Absences, func(a *Absence) bool { return a.End != 0 && !a.HasEnded })
@@ -140,7 +66,7 @@ func (k *Keeper) settleDepartures(ctx context.Context) error {
 		case l.End != 0:
 			l.Until = l.End
 		case l.Due != 0:
-			l.Until = model.Floor(l.To, k.Period)
+			l.Until = model.Floor(cmp.Or(l.Broke, l.To), k.Period)
 		case (k.Command != "" || standing.Last >= l.From) && now < max(standing.Last, l.From)+cadence.Hold(k.Interval)+k.Settling:
 			continue // a reading outranks the roster, and one may be on its way
 		default:
@@ -258,17 +184,13 @@ func (k *Keeper) end(ctx context.Context, leaves []*Leave) error {
 func (k *Keeper) forget(leaves []*Leave, now int64) {
 	k.changeLeaves(leaves, func(l *Leave) {
 		m, a := k.members[l.Machine], l.of
-		isDone := l.IsClean && a.From == l.From && (l.HasEnded || l.Due != 0 && l.End == 0) && (a.Due != 0 || len(m.Visits) == 0)
-		if isDone || now-a.From > keepFor {
-			m.Absences, k.changed[m.Name] = slices.DeleteFunc(m.Absences, func(other *Absence) bool { return other == a }), true
+		isDone := m != nil && l.IsClean && a.From == l.From && (l.HasEnded || l.Due != 0 && l.End == 0) && (a.Due != 0 || len(m.Visits) == 0)
+		if m == nil || !isDone && now-a.From <= keepFor {
+			return
+		}
+		m.Absences, k.changed[m.Name] = slices.DeleteFunc(m.Absences, func(other *Absence) bool { return other == a }), true
+		if !m.IsListed && len(m.Absences)+len(m.Visits) == 0 {
+			delete(k.members, m.Name)
 		}
 	})
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for _, l := range leaves {
-		if m := k.members[l.Machine]; m != nil && !m.IsListed && len(m.Absences)+len(m.Visits) == 0 {
-			delete(k.members, l.Machine)
-			k.changed[l.Machine] = true
-		}
-	}
 }

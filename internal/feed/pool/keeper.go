@@ -64,6 +64,10 @@ type Keeper struct {
 	// heard has the reports that the ledger has yet to get. Its lock is taken last.
 	heardMu sync.Mutex
 	heard   []Report
+	// If a command gives the rosters, failed has the last failed scrape of each machine with the pool's labels, and
+	// listed the Since of those in the last roster.
+	failed map[string]int64
+	listed map[string]int64
 }
 
 // NewKeeper takes a pool up from the spool. Give it its members with [Keeper.Resume], and then call [Keeper.Run].
@@ -75,6 +79,7 @@ func NewKeeper(cfg Config) *Keeper {
 		k.ledger = ledger{Latest: cfg.Now().UnixMilli()}
 	}
 	k.interval, k.members, k.changed = cfg.Interval, map[string]*member{}, map[string]bool{}
+	k.failed = map[string]int64{}
 	return k
 }
 
@@ -118,6 +123,7 @@ func (k *Keeper) keepReading(ctx context.Context) {
 		k.noteReports()
 		if err == nil {
 			k.add(roster, k.Size)
+			k.publish(roster)
 		} else {
 			k.IsOpen = false
 		}

@@ -28,6 +28,8 @@ type ledger struct {
 type member struct {
 	Name     string
 	IsListed bool
+	// Since is when it was last listed anew.
+	Since int64
 	// Visits and Absences are the oldest first. If the member is not listed, its last absence goes on.
 	Visits   []*visit
 	Absences []*Absence
@@ -57,6 +59,8 @@ type Absence struct {
 	Listed, From, To int64
 	// IsSure says that two of those rosters were consecutive.
 	IsSure bool
+	// Broke, if set, is where a roster was first missing after that. No pause passes it, since only an end leaves time to the pool.
+	Broke int64
 	// Stopped, if set, is the time of a last scrape, after which the senders say that they took no other.
 	Stopped int64
 	// Due is that of the visit that ended the absence, or zero while it goes on.
@@ -116,7 +120,7 @@ func (l *ledger) add(r Roster, size int) {
 	}
 	for name, listing := range r.Members {
 		l.Targets = max(l.Targets, listing.Targets)
-		l.notePresent(l.member(name), r, listing)
+		l.notePresent(l.member(name), r, listing, follows)
 	}
 	for name, m := range l.members {
 		if _, has := r.Members[name]; !has {
@@ -126,14 +130,17 @@ func (l *ledger) add(r Roster, size int) {
 	l.Latest, l.IsOpen = r.From, true
 }
 
-func (l *ledger) notePresent(m *member, r Roster, listing Listing) {
+func (l *ledger) notePresent(m *member, r Roster, listing Listing, follows bool) {
 	if !m.IsListed {
 		v := &visit{Span: model.Span{From: min(l.Latest, r.From), To: model.Forever}, Seen: r.From, Due: r.To + l.interval}
 		if a := m.absence(); a != nil {
 			a.Due, a.To, a.retry = v.Due, max(a.To, l.Latest), retry{}
+			if !follows {
+				a.Broke = cmp.Or(a.Broke, a.To)
+			}
 		}
 		m.Absences = slices.DeleteFunc(m.Absences, func(a *Absence) bool { return !a.IsSure })
-		m.IsListed, m.Visits, l.changed[m.Name] = true, append(m.Visits, v), true
+		m.IsListed, m.Since, m.Visits, l.changed[m.Name] = true, r.From, append(m.Visits, v), true
 	}
 	if len(m.Visits) == 0 {
 		return
@@ -155,9 +162,16 @@ func (l *ledger) noteAbsent(m *member, r Roster, follows bool) {
 			v.To = min(v.To, r.To)
 		}
 		a = &Absence{Listed: l.Latest, From: r.To, To: r.From}
+		if !follows { // its sender may have lost it in error, and then marks it as gone too
+			a.Listed = r.To
+		}
 		m.IsListed, m.Absences, l.changed[m.Name] = false, append(m.Absences, a), true
 	case follows && !a.IsSure:
 		a.IsSure, l.changed[m.Name] = true, true
+	case !follows && !a.IsSure:
+		a.Listed, a.From, l.changed[m.Name] = r.To, r.To, true
+	case !follows && a.Broke == 0:
+		a.Broke, l.changed[m.Name] = a.To, true
 	}
 	a.To = r.From
 }

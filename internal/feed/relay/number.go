@@ -54,6 +54,7 @@ type feed struct {
 // a delivery, or zero.
 func (r *request) spoolDelivery(d *delivery) (wake int64) {
 	tx := r.tx
+	d.downSince = r.dueSince(d.machine, d.downSince)
 	if d.rule.Sum && tx.Interval(d.machine, d.rule.As) == 0 && d.begins() == 0 && len(d.unnamed) == 0 && !r.books[d.key].waits() {
 		r.keepUps(d)
 		return 0

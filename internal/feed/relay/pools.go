@@ -80,6 +80,14 @@ func (r *request) tellPools(up *arrival) {
 	}
 }
 
+// dueSince returns from when a machine's failed scrapes were due, given the time of the first, or zero. A node that is powered down may stay a target.
+func (r *Relay) dueSince(machine string, failed int64) int64 {
+	for _, k := range r.keepers {
+		failed = k.DueSince(machine, failed)
+	}
+	return failed
+}
+
 // members is the relay as a [pool.Feed].
 type members struct{ *Relay }
 
@@ -143,17 +151,14 @@ func (r members) Rest(leaves []*pool.Leave) error {
 // rest numbers the pauses of one source.
 func (r *Relay) rest(tx *spool.Tx, l *pool.Leave, metric string, source *spool.Source) {
 	m, period := loadMemo(source), int64(source.Period)
-	pause := func(epoch, seq int64, slots model.Span) (int64, int64) {
-		source = tx.SourceBeyondLimit(l.Machine, metric, client.Duration(periodFor(int64(r.Interval))))
-		return tx.RestAfter(source, epoch, seq, slots)
-	}
 	hasChanged := false
+	tx.Touch(source)
 	l.IsClean = l.IsClean && len(m.stretches) > 0
 	for i := range m.stretches {
 		s, until, isLast := &m.stretches[i], model.Floor(l.Until, period), i == len(m.stretches)-1
 		if !isLast {
 			resumes := m.stretches[i+1].first
-			if until = min(until, model.Floor(resumes, period)); l.End == 0 && resumes <= l.Due+l.Slack() {
+			if until = min(until, model.Floor(resumes, period)); l.End == 0 && l.Broke == 0 && resumes <= l.Due+l.Slack() {
 				until = model.Floor(resumes, period)
 			}
 		}
@@ -167,11 +172,14 @@ func (r *Relay) rest(tx *spool.Tx, l *pool.Leave, metric string, source *spool.S
 			if s.sealed {
 				s.epoch, s.seq = s.next, 0
 			}
-			s.epoch, s.seq = pause(s.epoch, s.seq, model.Span{From: s.next, To: from})
+			s.epoch, s.seq = tx.RestAfter(source, s.epoch, s.seq, model.Span{From: s.next, To: from})
 			s.next, hasChanged = from, true
 		}
 		if from < until && (until > l.Rested || l.Due != 0) && !m.lostIn(from, until) {
-			pause(from, 0, model.Span{From: from, To: until})
+			tx.RestAfter(source, from, 0, model.Span{From: from, To: until})
+			s.sealed, hasChanged = true, true
+		}
+		if isLast && l.Due == 0 && !s.sealed { // its epoch ends with the machine
 			s.sealed, hasChanged = true, true
 		}
 		l.IsClean = l.IsClean && (isClean || s.next >= from) && (l.Due == 0 || l.End != 0 || !isLast)

@@ -24,6 +24,8 @@ type Config struct {
 	// Secret is the password of that user, or without one a bearer token.
 	Secret string
 	TLS    *tls.Config
+	// Transport, if set, takes the place of the network.
+	Transport http.RoundTripper
 	// ReceiverPort is the port of the receiver on whose behalf the sender is read. It tells which remote_write entries matter.
 	ReceiverPort string
 	// ReadsDiscovery has each reading include the [Discovery].
@@ -91,6 +93,9 @@ func NewReader(cfg Config) (*Reader, error) {
 	client := &http.Client{
 		Transport:     &http.Transport{TLSClientConfig: cfg.TLS, IdleConnTimeout: time.Minute},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	if cfg.Transport != nil {
+		client.Transport = cfg.Transport
 	}
 	return &Reader{cfg: cfg, base: base, client: client}, nil
 }

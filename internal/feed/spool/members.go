@@ -25,6 +25,9 @@ func (s *Spool) Copy(machine, metric string) *Source {
 	return new(*source)
 }
 
+// Touch lets a source that [Tx.Peek] has returned be changed.
+func (tx *Tx) Touch(s *Source) { tx.touch(s) }
+
 // IsDeclared tells whether the archive has the source, with all its time and labels so far.
 func (s *Source) IsDeclared() bool { return s.Start != 0 && !s.outdated && len(s.spells) == 0 }
 

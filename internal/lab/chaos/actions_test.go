@@ -73,6 +73,14 @@ var actions = []action{
 	{"clone", 1, anyAgent + " spool|none", onMachine(func(f *federation, m *machine, a []string) { f.clone(m, a[0] == "spool") })},
 	{"fleet", 0, "4|4|4|300", byOperator(func(f *federation, a []string) { f.startFleet(number(a[0])) })},
 
+	{"pool", 0, "prometheus|vmagent|command streams|series", byOperator(func(f *federation, a []string) { f.startCloud(a[0], a[1]) })},
+	{"roster", 0, "lost|empty|partial|restart 7s|25s|50s", onCloud(func(c *cloud, a []string) { c.disturb(a[0], duration(a[1]).Milliseconds()) })},
+	{"samples", 0, "stall|lose 7s|25s|90s", onCloud(func(c *cloud, a []string) { c.disturb(a[0], duration(a[1]).Milliseconds()) })},
+	{"deny", 0, "", onCloud(func(c *cloud, _ []string) { c.disturb("deny", 0) })},
+	{"cut-pool", 0, "", onCloud(func(c *cloud, _ []string) { c.setLink(true) })},
+	{"link-pool", 0, "", onCloud(func(c *cloud, _ []string) { c.setLink(false) })},
+	{"restart-pool", 0, "kept|kept|lost 1s|25s", onCloud(func(c *cloud, a []string) { c.restart(a[0], duration(a[1])) })},
+
 	{"crash", 2, anyNode, onNode(func(_ *world, hosts []*host) { hosts[0].cutPower(); hosts[0].stop() })},
 	{"kill", 2, anyNode, onNode(func(_ *world, hosts []*host) { hosts[0].killProcess() })},
 	{"restart", 1, anyNode, onNode((*world).restart)},

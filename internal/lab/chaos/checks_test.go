@@ -396,7 +396,7 @@ func (f *federation) read(ctx context.Context, node *client.Client, metric, matc
 	}
 	for _, r := range all {
 		s := f.sourceOf(r.Machine, metric)
-		if s == nil && isUnnamed(r.Machine) && len(r.Runs) == 0 {
+		if s == nil && isUnnamed(r.Machine) && len(r.Runs) == 0 || f.cloud.has(r.Machine) { // that has its own checks
 			continue
 		} else if s == nil {
 			return nil, breaks("no reading is made up", "there is no machine %s", r.Machine)

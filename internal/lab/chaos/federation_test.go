@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -57,6 +58,7 @@ type federation struct {
 	feeders    map[string]*feeder
 	exporters  map[string]*exporter
 	fleet      *fleet
+	cloud      *cloud
 	histories  map[string]*history
 	clones     []*feeder
 	running    context.Context
@@ -139,6 +141,9 @@ func (f *federation) play(l list) {
 	for _, p := range f.feeders {
 		f.stop(p)
 	}
+	if f.cloud != nil {
+		f.cloud.kill()
+	}
 	f.background.Wait()
 	time.Sleep(2 * time.Second) // for the last writes to be decided
 	f.compareNodes(until)
@@ -185,6 +190,7 @@ func (f *federation) found() {
 		create(site, site)
 	}
 	create(roaming, all...)
+	f.makeCloudToken()
 	if f.backdating != "" {
 		f.limitBackdating(f.backdating)
 	}
@@ -255,6 +261,7 @@ func (f *federation) wait(d time.Duration) {
 		f.hear()
 		f.noteStandIns()
 		f.look()
+		f.lookAtCloud()
 		time.Sleep(min(3*time.Second, time.Until(end)))
 		if slices.ContainsFunc(f.mistakes, func(m *mistake) bool { return m.stands && m.From > now() && m.From < now()+noticedAhead }) {
 			f.healAll()
@@ -304,6 +311,9 @@ const settleWithin, searchWithin = 5 * time.Minute, 30 * time.Minute
 func (f *federation) healAll() {
 	f.healNodes()
 	f.freeQuota()
+	if f.cloud != nil {
+		f.cloud.setLink(false)
+	}
 	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
 		p := f.feeders[name]
 		f.enlargeSpool(p)
@@ -348,6 +358,7 @@ func (f *federation) healAll() {
 	f.awaitNews(within) // before the operator lets anything in
 	f.settle(within, until)
 	f.eventually(within, f.checkTotals)
+	f.healCloud()
 	for _, m := range f.machines {
 		m.endExcuse(learning, now()+step)
 		m.endExcuse(reselected, now()+step)
@@ -440,7 +451,10 @@ func (f *federation) compareNodes(until int64) {
 				if d := difference("", first, answers); d != "" {
 					return breaks(state+" nodes give the same answers", "through %s, %s", nodeName(i), d)
 				}
-				return f.checkHistories(ctx, node)
+				if f.cloud != nil {
+					err = f.cloud.check(ctx, node, f.cloud.healed, true)
+				}
+				return cmp.Or(err, f.checkHistories(ctx, node))
 			})
 		}
 	}

@@ -1,0 +1,66 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A [wire.PoolMachine] stands for members of any name. So its target passes a matcher of names, unless that lists only machines which
+// cannot be hidden in its tails: those of other pools or none, and members that have never ended.
+
+// withPools adds the slices whose pools pass a filter that tests names, if they are not among those found.
+func (s *Catalog) withPools(found []Selected, f *targetFilter) []Selected {
+	for i := 0; f.testsNames && i < len(s.correctedIndex().pools); i++ {
+		pool := s.correctedIndex().pools[i]
+		at, has := slices.BinarySearchFunc(found, pool.Slice, func(one Selected, id uint32) int { return int(one.Slice.ID) - int(id) })
+		if has || !f.hasPoolIn(pool) {
+			continue
+		}
+		if selected := f.apply(s.slices[pool.Slice]); len(selected.Sources) > 0 {
+			found = slices.Insert(found, at, selected)
+		}
+	}
+	return found
+}
+
+// needsEachOf tells whether a slice has a pool that the filter's indexes would pass over.
+func (f *targetFilter) needsEachOf(slice *Slice) bool {
+	return f.testsNames && f.in != nil &&
+		slices.ContainsFunc(f.in.correctedIndex().pools, func(pool *Machine) bool { return pool.Slice == slice.ID && f.hasPoolIn(pool) })
+}
+
+// applyToEach is [targetFilter.apply] without indexes.
+func (f *targetFilter) applyToEach(slice *Slice) Selected {
+	selected := Selected{Slice: slice}
+	for _, target := range slice.Targets() {
+		if f.passes(target) {
+			selected.add(target)
+		}
+	}
+	selected.ends = endsOf(selected.Sources)
+	return selected
+}
+
+// hasPoolIn tells whether a term of a pool's machine has a target that passes.
+func (f *targetFilter) hasPoolIn(pool *Machine) bool {
+	for i := range pool.Streams {
+		if pool.Streams[i].Target != nil && f.matches(Source{Machine: pool, Stream: &pool.Streams[i]}) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHide tells whether a target is a pool's, and may hide a machine that passes a test.
+func (f *targetFilter) mayHide(target Source, test *Matcher) bool {
+	if test.Name != MachineLabel || f.in == nil || !wire.IsPoolMachine(target.Machine.Name) {
+		return false
+	}
+	hasLeft := func(m *Machine) bool {
+		return m.End != NoEnd && m.Site == target.Machine.Site &&
+			!slices.ContainsFunc(target.Target.Labels, func(l Label) bool { return m.Label(l.Name) != l.Value })
+	}
+	names := test.values()
+	return names == nil || slices.ContainsFunc(names, func(name string) bool { return slices.ContainsFunc(f.in.Terms(name), hasLeft) })
+}
