@@ -145,6 +145,9 @@ func (k *Keeper) hasHadTime(v *visit, standing Standing, now int64) bool {
 // keepAdopting has the ledger take in the pool's machines that the archive has open and no roster has listed, so that they end too.
 func (k *Keeper) keepAdopting(ctx context.Context) {
 	for pause := time.Duration(0); sleep.For(ctx, pause) == nil; {
+		k.mu.Lock()
+		clear(k.forgotten)
+		k.mu.Unlock()
 		began := time.Now()
 		terms, err := k.Spool.Labelled(ctx, k.Labels)
 		pause = max(time.Minute, 200*time.Since(began))
@@ -153,8 +156,10 @@ func (k *Keeper) keepAdopting(ctx context.Context) {
 		}
 		k.mu.Lock()
 		for i := range terms {
-			if term := &terms[i]; term.End == nil && term.Labels[wire.StandsFor] == "" {
-				k.member(cmp.Or(term.Labels[wire.SharedName], term.Name))
+			term := &terms[i]
+			name := cmp.Or(term.Labels[wire.SharedName], term.Name)
+			if term.End == nil && term.Labels[wire.StandsFor] == "" && !k.forgotten[name] {
+				k.member(name)
 			}
 		}
 		k.mu.Unlock()

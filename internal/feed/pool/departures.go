@@ -191,6 +191,7 @@ func (k *Keeper) forget(leaves []*Leave, now int64) {
 		m.Absences, k.changed[m.Name] = slices.DeleteFunc(m.Absences, func(other *Absence) bool { return other == a }), true
 		if !m.IsListed && len(m.Absences)+len(m.Visits) == 0 {
 			delete(k.members, m.Name)
+			k.forgotten[m.Name] = true
 		}
 	})
 }

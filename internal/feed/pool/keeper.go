@@ -60,6 +60,8 @@ type Keeper struct {
 	mu sync.Mutex
 	ledger
 	isDeclared bool
+	// forgotten has the members that have ended since the archive was last asked for all.
+	forgotten map[string]bool
 
 	// heard has the reports that the ledger has yet to get. Its lock is taken last.
 	heardMu sync.Mutex
@@ -79,7 +81,7 @@ func NewKeeper(cfg Config) *Keeper {
 		k.ledger = ledger{Latest: cfg.Now().UnixMilli()}
 	}
 	k.interval, k.members, k.changed = cfg.Interval, map[string]*member{}, map[string]bool{}
-	k.failed = map[string]int64{}
+	k.failed, k.forgotten = map[string]int64{}, map[string]bool{}
 	return k
 }
 
