@@ -54,7 +54,11 @@ type feed struct {
 // a delivery, or zero.
 func (r *request) spoolDelivery(d *delivery) (wake int64) {
 	tx := r.tx
+	wasDown := d.downSince != 0
 	d.downSince = r.dueSince(d.machine, d.downSince)
+	if wasDown && !d.rule.Sum && d.begins() == 0 && tx.Peek(d.machine, d.rule.As) == nil { // it is powered down
+		return 0
+	}
 	if d.rule.Sum && tx.Interval(d.machine, d.rule.As) == 0 && d.begins() == 0 && len(d.unnamed) == 0 && !r.books[d.key].waits() {
 		r.keepUps(d)
 		return 0

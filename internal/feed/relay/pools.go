@@ -116,7 +116,7 @@ func (r members) Standing(machine string) pool.Standing {
 	metrics, withoutReports := r.metricsOf(machine)
 	for i, metric := range metrics {
 		source := r.Spool.Copy(machine, metric)
-		if source == nil {
+		if source == nil || source.Epoch == 0 { // a stale marker alone makes one that is never declared
 			continue
 		}
 		standing.IsFed, standing.IsDeclared = true, standing.IsDeclared && source.IsDeclared()
