@@ -13,6 +13,9 @@ import (
 // A member that two consecutive rosters lack is ended at the first of them. The time since its last reading is a pause if no
 // reading was due in it, and otherwise stays a tail. A member that returns before the archive could be told gets only pauses.
 
+// mendFor is how long a late sample or marker may still close the tail before an absence.
+const mendFor = 6 * model.Hour
+
 // Standing is how far the feed has come with a member.
 type Standing struct {
 	// IsFed says that the feed has sources of it, and IsDeclared that the archive has all of those as they are.
@@ -29,8 +32,8 @@ type Leave struct {
 	Absence
 	// Until is where they end, unless a reading follows.
 	Until int64
-	// IsClean says that no later call could make a pause longer.
-	IsClean bool
+	// IsClean says that no later call could make a pause begin earlier, and Resumes that each source has a reading after the absence.
+	IsClean, Resumes bool
 
 	interval int64
 	of       *Absence
@@ -84,7 +87,7 @@ func (k *Keeper) settleDepartures(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	k.changeLeaves(leaves, func(l *Leave) { l.of.Rested = l.Until })
+	k.changeLeaves(leaves, func(l *Leave) { l.of.Rested, l.of.HasResumed = l.Until, l.Resumes })
 	err = k.end(ctx, ending)
 	if err != nil {
 		k.tryAllAgain()
@@ -184,8 +187,9 @@ func (k *Keeper) end(ctx context.Context, leaves []*Leave) error {
 func (k *Keeper) forget(leaves []*Leave, now int64) {
 	k.changeLeaves(leaves, func(l *Leave) {
 		m, a := k.members[l.Machine], l.of
-		isDone := m != nil && l.IsClean && a.From == l.From && (l.HasEnded || l.Due != 0 && l.End == 0) && (a.Due != 0 || len(m.Visits) == 0)
-		if m == nil || !isDone && now-a.From <= keepFor {
+		isDone := m != nil && l.IsClean && a.From == l.From && (l.HasEnded || l.Resumes && l.End == 0) && (a.Due != 0 || len(m.Visits) == 0)
+		isGivenUp := now-a.From > keepFor || now-a.From > mendFor && (a.HasEnded || a.HasResumed)
+		if m == nil || !isDone && !isGivenUp {
 			return
 		}
 		m.Absences, k.changed[m.Name] = slices.DeleteFunc(m.Absences, func(other *Absence) bool { return other == a }), true

@@ -39,7 +39,7 @@ type Config struct {
 type Feed interface {
 	// Standing tells how far a member's readings have come.
 	Standing(machine string) Standing
-	// Rest numbers the pauses that some absences allow, and sets their IsClean.
+	// Rest numbers the pauses that some absences allow, and sets their IsClean and Resumes.
 	Rest([]*Leave) error
 	// Miss gives each of some members a tail from some time on, as far as it can.
 	Miss(p *Pool, since map[string]int64, metrics []string) error

@@ -65,8 +65,9 @@ type Absence struct {
 	Stopped int64
 	// Due is that of the visit that ended the absence, or zero while it goes on.
 	Due int64
-	// Rested is how far its pauses have been numbered.
-	Rested int64
+	// Rested is how far its pauses have been numbered, and HasResumed says that they reach the readings after it.
+	Rested     int64
+	HasResumed bool
 	// End is where the archive has been asked to end the member, and HasEnded says that it has.
 	End      int64
 	HasEnded bool

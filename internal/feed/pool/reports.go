@@ -88,7 +88,9 @@ func (l *ledger) hear(m *member, r Report) {
 		if r.IsUp && a.HasEnded && a.Due == 0 && r.Time >= a.End { // the reading brings it back
 			*a, l.changed[m.Name] = Absence{Listed: r.Time, From: max(r.Time, a.To), To: a.To}, true
 		}
-		a.retry = retry{}
+		if r.Time <= max(a.From, a.Due)+2*l.interval {
+			a.retry = retry{}
+		}
 	}
 }
 

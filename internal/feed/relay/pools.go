@@ -137,10 +137,11 @@ func (r members) Rest(leaves []*pool.Leave) error {
 	defer r.mu.Unlock()
 	return r.Spool.Remark(func(tx *spool.Tx) {
 		for _, l := range leaves {
-			l.IsClean = true
+			l.IsClean, l.Resumes = true, l.Due != 0
 			metrics, _ := r.metricsOf(l.Machine)
 			for _, metric := range metrics {
-				if source := tx.Peek(l.Machine, metric); source != nil {
+				source := tx.Peek(l.Machine, metric)
+				if source != nil && source.Epoch != 0 {
 					r.rest(tx, l, metric, source)
 				}
 			}
@@ -152,7 +153,9 @@ func (r members) Rest(leaves []*pool.Leave) error {
 func (r *Relay) rest(tx *spool.Tx, l *pool.Leave, metric string, source *spool.Source) {
 	m, period := loadMemo(source), int64(source.Period)
 	hasChanged := false
-	tx.Touch(source)
+	if source.Start == 0 {
+		tx.Touch(source)
+	}
 	l.IsClean = l.IsClean && len(m.stretches) > 0
 	for i := range m.stretches {
 		s, until, isLast := &m.stretches[i], model.Floor(l.Until, period), i == len(m.stretches)-1
@@ -175,16 +178,17 @@ func (r *Relay) rest(tx *spool.Tx, l *pool.Leave, metric string, source *spool.S
 			s.epoch, s.seq = tx.RestAfter(source, s.epoch, s.seq, model.Span{From: s.next, To: from})
 			s.next, hasChanged = from, true
 		}
-		if from < until && (until > l.Rested || l.Due != 0) && !m.lostIn(from, until) {
+		if from < until && (until > l.Rested && isLast || !isLast && !l.HasResumed) && !m.lostIn(from, until) {
 			tx.RestAfter(source, from, 0, model.Span{From: from, To: until})
 			s.sealed, hasChanged = true, true
 		}
 		if isLast && l.Due == 0 && !s.sealed { // its epoch ends with the machine
 			s.sealed, hasChanged = true, true
 		}
-		l.IsClean = l.IsClean && (isClean || s.next >= from) && (l.Due == 0 || l.End != 0 || !isLast)
+		l.IsClean, l.Resumes = l.IsClean && (isClean || s.next >= from), l.Resumes && !isLast
 	}
 	if hasChanged {
+		tx.Touch(source)
 		newest := m.stretches[len(m.stretches)-1]
 		source.Epoch, source.Seq, source.Next, source.Memo = newest.epoch, newest.seq, newest.next, m.bytes()
 	}

@@ -25,8 +25,13 @@ func (s *Spool) Copy(machine, metric string) *Source {
 	return new(*source)
 }
 
-// Touch lets a source that [Tx.Peek] has returned be changed.
-func (tx *Tx) Touch(s *Source) { tx.touch(s) }
+// Touch lets a source that [Tx.Peek] has returned be changed, and has the archive asked about it if this process has yet to.
+func (tx *Tx) Touch(s *Source) {
+	tx.touch(s)
+	if s.Start == 0 {
+		tx.spool.unsettled[s] = true
+	}
+}
 
 // IsDeclared tells whether the archive has the source, with all its time and labels so far.
 func (s *Source) IsDeclared() bool { return s.Start != 0 && !s.outdated && len(s.spells) == 0 }
@@ -45,6 +50,7 @@ func (tx *Tx) Rest(s *Source, slots model.Span) {
 
 // RestAfter is [Tx.Rest] for an epoch that had taken seq readings before the slots. It leaves the counter alone, and returns the numbers at their end.
 func (tx *Tx) RestAfter(s *Source, epoch, seq int64, slots model.Span) (int64, int64) {
+	tx.Touch(s)
 	for _, seam := range tx.Seams(s, slots.From, slots.To-1) {
 		if seam > slots.From {
 			tx.Put(s, epoch, seq, seam, math.NaN())
