@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -29,6 +30,7 @@ type agentCmd struct {
 	MaxRunningJobs *float64        `placeholder:"N" help:"The most jobs that can run. Without it, holes have no upper bound."`
 	QueueLength    string          `placeholder:"COMMAND" help:"A bash command that prints the number of waiting jobs."`
 	MaxQueueLength *float64        `placeholder:"N" help:"The most jobs that can wait."`
+	Pool           string          `placeholder:"NAME" help:"This machine comes and goes with a pool. It gets the label pool=NAME, and ends when the agent is stopped, unless systemd stops only the agent."`
 	Replaces       bool            `help:"This machine takes the place of the one that had its name, which runs no more. Give it for one start, and never in an image."`
 	TrustShutdowns bool            `help:"Count the machine as off while it is suspended, and from a shutdown to the next boot. Only if it is never rolled back."`
 }
@@ -56,6 +58,13 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 		if c.Machine, err = os.Hostname(); err != nil {
 			return fmt.Errorf("%w: name the machine with --machine", err)
 		}
+	}
+	if c.Pool != "" {
+		if c.Label["pool"] != "" {
+			return errors.New("--pool gives the label pool: leave out that --label")
+		}
+		c.lingers, c.Label = true, maps.Collect(maps.All(c.Label))
+		c.Label["pool"] = c.Pool
 	}
 	series, err := c.selectors()
 	if err != nil {
@@ -114,6 +123,9 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 			TrustShutdowns: c.TrustShutdowns, Exporters: exporters, Adviser: adviser,
 		}
 		a.Run(ctx)
+		if c.Pool != "" && (!agent.IsService() || a.Host.ShuttingDown()) {
+			a.Leave(context.WithoutCancel(ctx))
+		}
 		return nil
 	})
 }

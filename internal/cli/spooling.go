@@ -38,6 +38,8 @@ type Spooling struct {
 	board    string
 	replaces bool
 	names    *naming.Told
+	// lingers keeps the spool forwarding after a stop, until the producer has returned.
+	lingers bool
 }
 
 // checkNames refuses at once what the archive would refuse to declare.
@@ -95,8 +97,12 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 	waiting, _ := readings.Status()
 	log.Info("opened the spool", "folder", dir, "unsent", humanize.IBytes(uint64(waiting)))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return readings.Forward(ctx, archive) })
-	group.Go(func() error { return produce(ctx, readings) })
+	forwarding, stop := ctx, func() {}
+	if f.lingers {
+		forwarding, stop = context.WithCancel(context.WithoutCancel(ctx))
+	}
+	group.Go(func() error { return readings.Forward(forwarding, archive) })
+	group.Go(func() error { defer stop(); return produce(ctx, readings) })
 	return group.Wait()
 }
 

@@ -9,7 +9,9 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -126,6 +128,9 @@ func (k *Keeper) countedFrom(v *visit, terms []client.Machine, standing Standing
 	if len(has) == 0 || lacksOne && !k.hasHadTime(v, standing, now) {
 		return model.Forever
 	}
+	if !standing.IsFed {
+		k.learn(term)
+	}
 	if k.usual == nil {
 		k.usual = has
 	}
@@ -134,6 +139,26 @@ func (k *Keeper) countedFrom(v *visit, terms []client.Machine, standing Standing
 		return v.From
 	}
 	return from
+}
+
+// learn lets the pool's tails hide all that a member gives.
+func (k *Keeper) learn(term *client.Machine) {
+	for _, metric := range slices.Sorted(maps.Keys(term.Streams)) {
+		rules := []client.Rule{{Metric: metric}}
+		if target := term.Streams[metric].Target; target != nil && target.Aside {
+			continue
+		} else if target != nil {
+			rules = target.Profile
+		}
+		for _, r := range rules {
+			known := slices.Concat(k.Streams, k.Profile, k.Others)
+			if slices.ContainsFunc(known, r.AllowsAs) || r.Metric != "" && listings.Allows(known...)(r.Metric) || len(known) == scrape.MaxRules {
+				continue
+			}
+			k.Others, k.isDeclared = append(k.Others, client.Rule{Metric: r.Metric, Pattern: r.Pattern, Except: r.Except}), false
+			k.Log.Info("a pool's holes have no limits for a metric of its members: give them with --metric or --series", "pool", k.Name, "metric", cmp.Or(r.Metric, r.Pattern))
+		}
+	}
 }
 
 // hasHadTime tells whether all the streams of a member's first scrape would have been declared by now.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -179,7 +180,7 @@ func (k *Keeper) declare(tx *spool.Tx, source *spool.Source) {
 	if k.Outgrown >= size {
 		size = 0
 	}
-	profile := append(timesMembers(k.Streams, size), timesMembers(k.Profile, size*max(k.Targets, 1))...)
+	profile := slices.Concat(timesMembers(k.Streams, size), timesMembers(k.Profile, size*max(k.Targets, 1)), k.Others)
 	source.Labels, source.Interval = k.MachineLabels, client.Duration(cadence.Hold(k.Interval))
 	tx.Define(source, spool.NewTarget(k.Labels, profile))
 	if source.Epoch == 0 || source.Moved() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -17,6 +18,8 @@ type ledger struct {
 	IsOpen bool
 	// Outgrown is the size that a roster has passed, and Targets the most that a member has had. Each is mostly zero.
 	Outgrown, Targets int
+	// Others allows, without limits, what members with agents have turned out to give.
+	Others []client.Rule
 
 	interval int64
 	members  map[string]*member

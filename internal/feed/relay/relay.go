@@ -350,7 +350,9 @@ func (r *Relay) tick() {
 	if err := r.repack(); err != nil {
 		r.warn("spool", "requests that wait cannot be made smaller", "error", err)
 	}
-	r.watch.warn(r.Log, now, int64(r.Interval))
+	if len(r.Pools) == 0 || r.wasAsked.Load() { // or else its metrics are those of a pool's agents
+		r.watch.warn(r.Log, now, int64(r.Interval))
+	}
 	r.Adviser.Log(r.Log, r.Now(), r.Interval.Std())
 }
 

@@ -1,0 +1,11 @@
+# A member that lives between two rosters
+
+| | first truth | second truth |
+|---|---|---|
+| the pool | has the same members at two polls, and no others between | also has a machine that starts after the first poll and goes before the second |
+| its readings | none | it takes one, which is lost whole |
+
+The rosters, the sender's requests and the agents' writes are the same bytes in both. If any sample or declaration of the machine arrives, the machine counts, and the relay ends it.
+A Prometheus server that has stored the scrape shows it to the relay too, which then declares a hole.
+
+To call the time between any two polls unknown would leave no answer complete. Polls are at most 5 seconds apart, and Prometheus itself takes up new targets only that often.
