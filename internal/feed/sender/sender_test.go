@@ -41,7 +41,7 @@ func expectState(t *testing.T, r *Reader, want State) {
 	if got.Clock.Date.IsZero() || got.Clock.Answered.Before(got.Clock.Asked) {
 		t.Errorf("the clock is %+v", got.Clock)
 	}
-	got.Clock = Clock{}
+	got.Clock, got.Listed = Clock{}, Clock{}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
