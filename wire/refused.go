@@ -25,6 +25,9 @@ type Refused struct {
 	To   int64 `json:"to,omitzero"`
 }
 
+// RefusedMachine returns the machine that stands for all that a site could not declare, in answers about other sites too.
+func RefusedMachine(site string) string { return "refused@" + site }
+
 // Has tells whether some of the readings may be of a metric.
 func (r *Refused) Has(metric string) bool {
 	for _, name := range r.Metrics {

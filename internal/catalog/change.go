@@ -101,7 +101,7 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 	if len(c.Slices)+len(c.Machines)+len(c.Dropped)+len(c.Metrics)+len(c.DroppedMetrics) > 0 {
 		next.corrected = new(correctedIndex)
 	}
-	if s.movesParts(c) || s.touchesSeniority(c, &next) || s.touchesDoubles(c, s) || next.touchesDoubles(c, s) {
+	if s.movesParts(c) || s.movesRefusedTails(c, &next) || s.touchesSeniority(c, &next) || s.touchesDoubles(c, s) || next.touchesDoubles(c, s) {
 		next.naming = newNaming()
 	}
 	return &next

@@ -126,18 +126,25 @@ func (d *Draft) growthWithin(changed map[string][]*Machine, quota Quota) (more g
 	const remedy = "retire machines that are gone, which leave once their end has expired"
 	const larger = "give the nodes more memory, have an administrator declare the machines, or " + remedy
 	all := d.grown.all.plus(more.all)
-	if more.all.bytes > 0 && d.base.size+all.bytes > quota.All {
+	exceeds := func() (bytes, streams bool) {
+		return more.all.bytes > 0 && d.base.size+all.bytes > quota.All,
+			quota.Streams > 0 && more.all.streams > 0 && d.base.streamsExceed(quota.Streams-all.streams)
+	}
+	bytes, streams := exceeds()
+	if bytes || streams {
+		waived := d.waived(more, quota)
+		all = all.plus(bulk{-waived.bytes, -waived.streams})
+		bytes, streams = exceeds()
+	}
+	if bytes || more.all.bytes > 0 && d.base.size+d.grown.all.bytes+more.all.bytes > AdminQuota.All {
 		return more, wire.TooLargef("the inventory would take over %d MiB, the limit for this token; %s", quota.All>>20, remedy)
 	}
-	if quota.Streams > 0 && more.all.streams > 0 && d.base.streamsExceed(quota.Streams-all.streams) {
+	if streams {
 		return more, wire.TooLargef("the inventory would have over %d streams, the limit for this token; %s", quota.Streams, larger)
 	}
 	for _, site := range slices.Sorted(maps.Keys(more.bySite)) {
 		added := more.bySite[site]
-		own := d.grown.bySite[site].plus(added)
-		for _, id := range d.base.sites[site] {
-			own = own.plus(d.base.slices[id].bulk())
-		}
+		own := d.bulkOf(site).plus(added)
 		switch {
 		case added.bytes > 0 && own.bytes > quota.Site:
 			return more, wire.TooLargef("site %q would take over %d MiB of the inventory, the limit for this token; "+
@@ -147,6 +154,32 @@ func (d *Draft) growthWithin(changed map[string][]*Machine, quota Quota) (more g
 		}
 	}
 	return more, nil
+}
+
+// bulkOf returns what a site has in the draft.
+func (d *Draft) bulkOf(site string) bulk {
+	own := d.grown.bySite[site]
+	for _, id := range d.base.sites[site] {
+		own = own.plus(d.base.slices[id].bulk())
+	}
+	return own
+}
+
+// waived returns what does not count against the quota of all sites when some grow. That is what an administrator has given sites beyond
+// their own quotas. Small sites may also use a further eighth, so that a few full ones do not stop them.
+func (d *Draft) waived(more growth, quota Quota) (waived bulk) {
+	const reserve, small = 8, 64
+	for site := range d.base.sites {
+		own := d.bulkOf(site)
+		waived = waived.plus(bulk{max(own.bytes-quota.Site, 0), max(own.streams-quota.Streams/4, 0)})
+	}
+	for site, added := range more.bySite {
+		own := d.bulkOf(site).plus(added)
+		if own.bytes > quota.All/small || quota.Streams > 0 && own.streams > quota.Streams/small {
+			return waived
+		}
+	}
+	return waived.plus(bulk{quota.All / reserve, quota.Streams / reserve})
 }
 
 // streamsExceed tells whether the kept terms have more streams than some number.

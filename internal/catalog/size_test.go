@@ -85,3 +85,22 @@ func TestSizeIsNoLessThanTheMemoryTaken(t *testing.T) {
 		}
 	}
 }
+
+func TestFullSitesLeaveRoomForOthers(t *testing.T) {
+	base, err := declare(t, founded("", "", ""), crowd("cloud", 0, 3000, 1, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	quota := Quota{All: base.Size() / 3, Site: base.Size() / 12, Streams: 1000}
+	draft := base.Draft(now)
+	for _, step := range []struct {
+		site     string
+		from, to int
+		refuse   bool
+	}{{"cloud", 3000, 3001, true}, {"oban", 0, 245, false}, {"wick", 0, 245, false}, {"bude", 0, 245, false}, {"looe", 0, 100, true}, {"ayr", 0, 10, false}, {"rye", 0, 10, false}} {
+		err := draft.DeclareWithin(crowd(step.site, step.from, step.to, 1, 1), quota)
+		if step.refuse != wire.HasCode(err, wire.CodeTooLarge) || !step.refuse && err != nil {
+			t.Errorf("%s: got %v", step.site, err)
+		}
+	}
+}

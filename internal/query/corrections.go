@@ -37,7 +37,8 @@ func (e *Service) touching(
 	find := func() error {
 		span := model.Span{From: s.From, To: s.To}
 		found = snapshot.Touching(names, visible, span)
-		if late, touches := snapshot.LateAmong(names, visible, span); touches {
+		late, _ := snapshot.LateAmong(names, visible, span)
+		if late = snapshot.WithRefused(late, s.Metric, visible, span); late.Machines > 0 {
 			found = append(found, late)
 		}
 		return nil

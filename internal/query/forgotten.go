@@ -67,6 +67,9 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 		p.doubtSite(m.Site)
 	}
 	refused := p.snapshot.RefusedAmong(s.Metric, visible, wire.Span{From: s.From, To: s.To})
+	if optionsOf(ctx).tolerance == 0 && p.hasTailsFor(ctx, refused, matchers) {
+		refused = nil
+	}
 	for i := range refused {
 		p.doubtSite(refused[i].Site)
 	}
@@ -109,6 +112,16 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 		return errMissedHistory(missed[0])
 	}
 	return nil
+}
+
+// hasTailsFor tells whether a plan counts some refusals as tails, and has other sites whose figures are worth an answer.
+func (p *plan) hasTailsFor(ctx context.Context, refused []wire.Refused, matchers catalog.Matchers) bool {
+	lacksTail := func(r wire.Refused) bool { return !p.snapshot.HasTailFor(&r, matchers) }
+	isElsewhere := func(s catalog.Selected) bool {
+		return !slices.ContainsFunc(refused, func(r wire.Refused) bool { return r.Site == s.Slice.Site })
+	}
+	return len(refused) > 0 && optionsOf(ctx).takesTargets && len(p.targets) > 0 && !slices.ContainsFunc(refused, lacksTail) &&
+		(slices.ContainsFunc(p.selected, isElsewhere) || slices.ContainsFunc(p.targets, isElsewhere))
 }
 
 func (p *plan) doubtSite(site string) {

@@ -41,7 +41,9 @@ func (f *federation) noteStandIns() {
 }
 
 // isUnnamed tells whether a machine only stands for readings that have no place. It must leave no hole once they all have one.
-func isUnnamed(name string) bool { return strings.HasPrefix(name, "unnamed@") }
+func isUnnamed(name string) bool {
+	return strings.HasPrefix(name, "unnamed@") || strings.HasPrefix(name, "refused@")
+}
 
 func (f *federation) isRefusedForTwoNames(refusal error) bool {
 	return refusal != nil && slices.ContainsFunc(f.machines, func(m *machine) bool {
