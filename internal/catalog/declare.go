@@ -463,11 +463,11 @@ func endStream(s *Stream, end int64) *wire.Error {
 }
 
 func (e *entry) retire(m *Machine, end int64) error {
-	lived := false
+	lived, start := false, int64(model.Forever)
 	for i := range m.Streams {
 		s := &m.Streams[i]
 		rounded := model.Ceil(end, s.Period)
-		lived = lived || rounded >= s.Start
+		lived, start = lived || rounded >= s.Start, min(start, s.Start)
 		switch {
 		case !s.Ended:
 			s.End = max(rounded, s.Start)
@@ -477,7 +477,7 @@ func (e *entry) retire(m *Machine, end int64) error {
 		}
 	}
 	if !lived {
-		return wire.Invalidf("machine %q: end %s is before its start %s; give a later end", m.Name, spell(end), spell(max(m.Start, m.Since)))
+		return wire.Invalidf("machine %q: end %s is before its start %s; give a later end", m.Name, spell(end), spell(start))
 	}
 	if m.End = end; end <= m.Unheard {
 		m.Unheard = 0

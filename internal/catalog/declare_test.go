@@ -116,6 +116,18 @@ func TestRefusedDeclarationLeavesNothingInTheDraft(t *testing.T) {
 	}
 }
 
+func TestAnEndBeforeAllStreamsNamesTheEarliestOfTheirStarts(t *testing.T) {
+	s, err := declareJSON(t, founded("", "", ""), `{"backdate": true, "machines": [{"name": "a", "site": "ayr", "start": 1798000020000,
+		"streams": {"jobs": {"period": "1m", "start": 1798600020000}, "load": {"period": "1m", "start": 1798500000000}}}]}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = declareJSON(t, s, `{"machines": [{"name": "a", "end": 1798400040000}]}`)
+	if err == nil || !strings.Contains(err.Error(), "before its start 1798500000000") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestHistoryRetirementAndExpiry(t *testing.T) {
 	s, _ := declareJSON(t, founded("", "", ""), first)
 	s, err := declareJSON(t, s, `{"backdate": true, "machines": [{"name": "a", "streams": {"jobs": {"history": 1798000001000}, "load": {"period": "1m"}}}]}`)
