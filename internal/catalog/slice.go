@@ -36,7 +36,7 @@ type Slice struct {
 	metrics      []uint32
 	targetsOnce  sync.Once
 	targets      []Source
-	byMetric     atomic.Pointer[[]*metricSources] // in the order of metrics
+	byMetric     atomic.Pointer[[]metricEntry] // in the order of metrics
 
 	corrected   correctedMachines
 	late        lateIndex
@@ -129,7 +129,6 @@ var noSources metricSources
 
 // metricSources is a slice's sources of one metric.
 type metricSources struct {
-	metric  uint32
 	members members
 	sources []Source
 	terms   bool // see Selected.Terms
@@ -139,23 +138,27 @@ type metricSources struct {
 // Sources returns the slice's sources of the metric with that id, sorted by machine.
 func (s *Slice) Sources(metric uint32) []Source { return s.metricSources(metric).sources }
 
+// metricEntry repeats the metric of some sources, so that a search reads no others.
+type metricEntry struct {
+	metric  uint32
+	sources *metricSources
+}
+
 func (s *Slice) metricSources(metric uint32) *metricSources {
 	for {
-		var known []*metricSources
+		var known []metricEntry
 		old := s.byMetric.Load()
 		if old != nil {
 			known = *old
 		}
-		at, found := slices.BinarySearchFunc(known, metric, func(c *metricSources, metric uint32) int {
-			return cmp.Compare(c.metric, metric)
-		})
+		at, found := slices.BinarySearchFunc(known, metric, func(e metricEntry, metric uint32) int { return cmp.Compare(e.metric, metric) })
 		if found {
-			return known[at]
+			return known[at].sources
 		}
 		if _, has := slices.BinarySearch(s.Metrics(), metric); !has {
 			return &noSources
 		}
-		c := &metricSources{metric: metric}
+		c := &metricSources{}
 		for i, m := range s.Machines {
 			if source, ok := m.Source(metric); ok {
 				c.members.add(i)
@@ -165,8 +168,7 @@ func (s *Slice) metricSources(metric uint32) *metricSources {
 		}
 		shareStreams(c.sources)
 		c.ends = endsOf(c.sources)
-		known = slices.Insert(slices.Clip(known), at, c)
-		if s.byMetric.CompareAndSwap(old, &known) {
+		if s.byMetric.CompareAndSwap(old, new(slices.Insert(slices.Clip(known), at, metricEntry{metric, c}))) {
 			return c
 		}
 	}

@@ -412,13 +412,21 @@ func noMatch(ctx context.Context, s wire.Selection, matchers catalog.Matchers, s
 
 // representatives returns one machine of each group among some sources, by the group's key.
 func representatives(q *scan.Question, selected []catalog.Selected) map[string]*catalog.Machine {
-	found := map[string]*catalog.Machine{}
+	found := make(map[string]*catalog.Machine, len(selected))
 	var key []byte
-	for _, s := range selected {
-		for m := range s.Variety(q.By) {
-			if key = q.AppendKey(key[:0], m); found[string(key)] == nil {
-				found[string(key)] = m
-			}
+	note := func(m *catalog.Machine) bool {
+		key = q.AppendKey(key[:0], m)
+		if found[string(key)] == nil {
+			found[string(key)] = m
+		}
+		return true
+	}
+	for i := range selected {
+		s := &selected[i]
+		if q.BySliceAlone() && len(s.Sources) > 0 {
+			note(s.Sources[0].Machine)
+		} else {
+			s.Variety(q.By)(note)
 		}
 	}
 	return found

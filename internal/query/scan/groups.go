@@ -203,6 +203,11 @@ func (q *Question) InOneGroup(s catalog.Selected) bool {
 	if q.ByMachine() || q.BySliceAlone() {
 		return !q.ByMachine()
 	}
+	return q.haveOneGroup(s)
+}
+
+// haveOneGroup is apart from InOneGroup, since its argument moves to the heap.
+func (q *Question) haveOneGroup(s catalog.Selected) bool {
 	for m := range s.Variety(q.By) {
 		if q.Compare(s.Sources[0].Machine, m) != 0 {
 			return false

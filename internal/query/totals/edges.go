@@ -132,6 +132,7 @@ func (p *plan) timeOf(e *edge) int64 {
 func (p *plan) findStops(days int) {
 	hourSlots := p.hourSlots()
 	var before stop
+	p.stops, p.days = make([]stop, 0, min(len(p.edges), days*dayHours+1)), make([]int, 0, days+1)
 	for first, end := 0, 0; first < len(p.edges); first = end {
 		h := int(p.edges[first].hour)
 		for end < len(p.edges) && int(p.edges[end].hour) == h {
