@@ -61,6 +61,19 @@ func (s Sum) Over(n int64) (float64, Side) {
 	return f, side
 }
 
+// NearestRatio returns the float64 that is nearest to n / d, for d above 0. It is never −0.
+func NearestRatio(n, d int64) float64 {
+	if n == 0 {
+		return 0
+	}
+	size := uint64(max(n, -n))
+	up, down := bits.LeadingZeros64(size), bits.LeadingZeros64(uint64(d))
+	size <<= up
+	// As in [Sum.Over], the quotient has 62 or 63 bits.
+	quotient, rest := bits.Div64(size>>2, size<<62, uint64(d)<<down)
+	return math.Copysign(float64(int64(quotient|min(rest, 1)))*math.Float64frombits(uint64(1023-62-up+down)<<52), float64(n))
+}
+
 // normalized shifts words that are not all 0 until their highest bit is set, and tells by how much.
 func (s Sum) normalized() (_ Sum, up int) {
 	if up = bits.LeadingZeros64(s.high); up == 64 {

@@ -12,6 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
@@ -136,6 +137,7 @@ func (sc *Scanner) runTasks(
 	}
 	var begun atomic.Int64
 	takeTurn := func(w *worker) error {
+		w.series.Terse = s.Inventory.Features >= placement.DatedFeatures
 		for start := time.Now(); ctx.Err() == nil; {
 			i := int(begun.Add(1)) - 1
 			if i >= tasks {

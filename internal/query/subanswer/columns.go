@@ -24,10 +24,17 @@ const (
 	formCoverage
 	_ // set by nodes whose own sums are rounded
 	formRounding
+	// formLowerObserved leaves out the lower bounds, which equal observed, and formNoTails the column in_tail, which is 0.
+	formLowerObserved
+	formNoTails
 )
 
 // ColumnWriter turns cells into finished columns. It reuses its memory, and its zero value is ready.
-type ColumnWriter struct{ series wire.Series }
+type ColumnWriter struct {
+	// Terse leaves out more columns that say nothing. Only a cluster with placement.DatedFeatures can read that.
+	Terse  bool
+	series wire.Series
+}
 
 // AppendCells appends the columns of an over question's cells, and perhaps their rounding.
 func (w *ColumnWriter) AppendCells(b []byte, r model.Reduction, cells []model.Cell, rounding bool) []byte {
@@ -45,7 +52,7 @@ func (w *ColumnWriter) appendCells(b []byte, cells []model.Cell, rounding bool, 
 		setFigures(s, i, figures(i))
 		s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail
 	}
-	return AppendColumns(b, s)
+	return appendColumns(b, s, w.Terse)
 }
 
 func setFigures(s *wire.Series, i int, f model.Figures) {
@@ -72,7 +79,7 @@ func (w *ColumnWriter) AppendLevels(b []byte, cells []model.LevelCell, rounding 
 	for i := range s.Rounding {
 		s.Rounding[i] = cells[i].Rounding
 	}
-	return AppendColumns(b, s)
+	return appendColumns(b, s, w.Terse)
 }
 
 func resizeColumns(s *wire.Series, n int, coverage, rounding bool) {
@@ -86,19 +93,26 @@ func resizeColumns(s *wire.Series, n int, coverage, rounding bool) {
 	}
 }
 
-func formOf(s *wire.Series) (form byte) {
-	var stored, absent int64
+func formOf(s *wire.Series, terse bool) (form byte) {
+	var stored, absent, tails int64
 	missing, inTail := s.Missing[:len(s.Stored)], s.InTail[:len(s.Stored)]
 	for i, n := range s.Stored {
-		stored, absent = stored|n, absent|missing[i]|inTail[i]
+		stored, absent, tails = stored|n, absent|missing[i], tails|inTail[i]
 	}
 	isObserved := func(bounds []float64) bool {
 		return bytes.Equal(codec.FloatBytes(bounds), codec.FloatBytes(s.Observed))
 	}
-	if absent == 0 && isObserved(s.Lower) && isObserved(s.Upper) && !slices.ContainsFunc(s.Coverage, func(share float64) bool { return share != 1 }) {
+	lowerObserved := isObserved(s.Lower)
+	if absent|tails == 0 && lowerObserved && isObserved(s.Upper) && !slices.ContainsFunc(s.Coverage, func(share float64) bool { return share != 1 }) {
 		form |= formExact
 	}
-	if uint64(stored|absent) > math.MaxUint32 {
+	if terse && lowerObserved {
+		form |= formLowerObserved
+	}
+	if terse && tails == 0 {
+		form |= formNoTails
+	}
+	if uint64(stored|absent|tails) > math.MaxUint32 {
 		form |= formWide
 	}
 	if len(s.Coverage) > 0 {
@@ -111,8 +125,10 @@ func formOf(s *wire.Series) (form byte) {
 }
 
 // AppendColumns appends the columns of a series.
-func AppendColumns(b []byte, s *wire.Series) []byte {
-	form := formOf(s)
+func AppendColumns(b []byte, s *wire.Series) []byte { return appendColumns(b, s, false) }
+
+func appendColumns(b []byte, s *wire.Series, terse bool) []byte {
+	form := formOf(s, terse)
 	b = append(b, form)
 	for _, rounding := range s.Rounding {
 		b = binary.AppendUvarint(b, uint64(rounding))
@@ -121,8 +137,14 @@ func AppendColumns(b []byte, s *wire.Series) []byte {
 	if form&formExact != 0 {
 		return b
 	}
-	b = codec.AppendFloats(codec.AppendFloats(b, s.Lower), s.Upper)
-	return codec.AppendFloats(appendCounts(appendCounts(b, form, s.Missing), form, s.InTail), s.Coverage)
+	if form&formLowerObserved == 0 {
+		b = codec.AppendFloats(b, s.Lower)
+	}
+	b = appendCounts(codec.AppendFloats(b, s.Upper), form, s.Missing)
+	if form&formNoTails == 0 {
+		b = appendCounts(b, form, s.InTail)
+	}
+	return codec.AppendFloats(b, s.Coverage)
 }
 
 func appendCounts(b []byte, form byte, column []int64) []byte {
@@ -165,10 +187,18 @@ func ReadColumns(s *wire.Series, n int, data []byte) error {
 			s.Coverage[i] = 1
 		}
 	} else {
-		r.Floats(s.Lower)
+		if form&formLowerObserved == 0 {
+			r.Floats(s.Lower)
+		} else {
+			copy(s.Lower, s.Observed)
+		}
 		r.Floats(s.Upper)
 		readCounts(&r, form, s.Missing)
-		readCounts(&r, form, s.InTail)
+		if form&formNoTails == 0 {
+			readCounts(&r, form, s.InTail)
+		} else {
+			clear(s.InTail)
+		}
 		r.Floats(s.Coverage)
 	}
 	if len(r.B) > 0 {

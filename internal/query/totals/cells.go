@@ -98,6 +98,8 @@ func (a *adder) addSheaf(records, next []*record, parts []*part) {
 		return nil, nil
 	}
 	for day, r := range records {
+		later, _ := ahead(day + 4)
+		vector.PrefetchAt(later)
 		prefetchHours(ahead(day + 2))
 		next, stops := ahead(day + 1)
 		// The kernel asks for all of the next record bit by bit, which keeps the processor busy meanwhile.
@@ -123,7 +125,6 @@ func prefetchHours(r *record, stops []stop) {
 		vector.PrefetchAt(r.hours)
 		return
 	}
-	vector.PrefetchAt(&r.lists)
 	vector.PrefetchAt(&r.hours[dayHours].before)
 	for i := range stops {
 		vector.Prefetch(r.hours[stops[i].hour:][:2])
@@ -386,8 +387,11 @@ func (a *adder) addHeld(r *record, s *stop, each int64) {
 func (a *adder) settle() {
 	for k := range a.stops {
 		s := &a.stops[k]
+		if s.next == nil {
+			continue
+		}
 		var before, within sums
-		for i := s.first; i < s.end && s.next != nil; i++ {
+		for i := s.first; i < s.end; i++ {
 			at := &a.at[i]
 			level := at.within.level
 			before.addTimes(&at.before, 1)
@@ -507,10 +511,9 @@ var belowAll = [2]float64{0, math.Inf(-1)}
 
 // mean returns the mean of two areas together, over some length.
 func (a *adder) mean(sure, more area, length int64) float64 {
-	whole, divisor := area{sure.slots + more.slots, sure.rest + more.rest}, float64(length)*exact.Power(a.places)
-	n := float64(whole.slots) * float64(a.period)
-	if math.Abs(n)+math.Abs(float64(whole.rest)) < 1<<52 && divisor < 1<<52 {
-		return (n + float64(whole.rest)) / divisor * a.unit()
+	whole, power := area{sure.slots + more.slots, sure.rest + more.rest}, exact.Power(a.places)
+	if math.Abs(float64(whole.slots))*float64(a.period)+math.Abs(float64(whole.rest)) < 1<<62 && float64(length)*power < 1<<52 {
+		return exact.NearestRatio(whole.in(a.period), length*int64(power)) * a.unit()
 	}
 	mean, _ := a.exactly(whole).Over(length)
 	return mean
