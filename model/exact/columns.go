@@ -9,7 +9,7 @@ import "math"
 // Where nothing was rounded, the three lists may be the same memory.
 type Figures struct{ Values, Least, Most []float64 }
 
-// Operation is one of the four of arithmetic.
+// Operation is one of arithmetic.
 type Operation int
 
 // The operations.
@@ -18,6 +18,8 @@ const (
 	Subtracting
 	Multiplying
 	Dividing
+	// DividingWholes is for the operands that [WholeQuotient] takes.
+	DividingWholes
 )
 
 // Each sets the results of two columns, as [Plus], [Product] and [Quotient] give them. The least and the most of a result are

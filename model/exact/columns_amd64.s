@@ -88,7 +88,7 @@ WORD64(part, 0x4260000000000000) // 2^39
 	VMULPD.Z     Z26, rest, isShort, rest;                \
 	VMOVDQA64.Z  places, isShort, places
 
-// The three routines below take their operands in Z0 and Z1. They give the nearest float in Z2, and in Z3 a figure with the sign
+// The routines below take their operands in Z0 and Z1. They give the nearest float in Z2, and in Z3 a figure with the sign
 // of its side. They take the lanes that they are not sure of out of K1, and leave Z16 to Z22 and K5 to K7 alone.
 #define OPERANDS \
 	COUNT(Z0, Z4, Z5, Z6, K2); \
@@ -157,6 +157,18 @@ TEXT over<>(SB), NOSPLIT, $0-0
 	VANDPD       Z31, Z13, Z23
 	SETTLE
 	PROVE(Z8, Z9, Z11, Z12, Z5, Z6)
+	RET
+
+// A quotient of whole numbers that is not just its short decimal leaves a remainder of 10^-14 at least.
+TEXT wholes<>(SB), NOSPLIT, $0-0
+	VDIVPD       Z1, Z0, Z2
+	VMOVAPD      Z0, Z3
+	VFNMADD231PD Z1, Z2, Z3
+	COUNT(Z2, Z10, Z11, Z12, K4)
+	VFNMADD231PD Z1, Z10, Z3
+	VANDPD       Z31, Z3, Z15
+	VCMPPD.BCST  LESS, finest<>(SB), Z15, K4, K4
+	VPXORQ       Z3, Z3, K4, Z3
 	RET
 
 TEXT plus<>(SB), NOSPLIT, $0-0
@@ -237,6 +249,9 @@ TEXT ·operationKernel(SB), NOSPLIT, $8-9
 	CMOVQEQ AX, BX
 	LEAQ    over<>(SB), AX
 	CMOVQGT AX, BX
+	LEAQ    wholes<>(SB), AX
+	CMPQ    R9, $const_DividingWholes
+	CMOVQEQ AX, BX
 	TABLES
 
 loop:

@@ -28,13 +28,16 @@ func drawFigure(random *rand.Rand, kind int) float64 {
 
 func TestOperationsOnColumnsGiveWhatTheyDoOnEachFigure(t *testing.T) {
 	random, steps := rand.New(rand.NewPCG(1, 2)), 61
-	singles := []func(a, b float64) (float64, Side){Plus, func(a, b float64) (float64, Side) { return Plus(a, -b) }, Product, Quotient}
+	singles := []func(a, b float64) (float64, Side){Plus, func(a, b float64) (float64, Side) { return Plus(a, -b) }, Product, Quotient, Quotient}
 	for op, single := range singles {
 		taken := 0
 		for round := range 3600 {
 			a, b, left := make([]float64, steps), make([]float64, steps), make([]byte, 8)
 			for i := range a {
 				a[i], b[i] = drawFigure(random, round%6), drawFigure(random, round/6%6)
+				if Operation(op) == DividingWholes {
+					a[i], b[i] = float64(random.Int64N(1<<random.IntN(52))*int64(1-round%2*2)), float64(1+random.Int64N(1<<random.IntN(30)))*tens[random.IntN(7)]
+				}
 			}
 			r := Figures{make([]float64, steps), make([]float64, steps), make([]float64, steps)}
 			Operation(op).Each(r, Figures{a, a, a}, Figures{b, b, b}, left)

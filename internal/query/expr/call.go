@@ -44,7 +44,7 @@ var withoutLosses = pointFunction{
 }
 
 func (c *compiler) call(e *parser.Call, s scope) node {
-	name, clock := e.Func.Name, c.scalar(func(t int64) float64 { return float64(t) / 1000 })
+	name, clock := e.Func.Name, c.scalar(setTimes)
 	if f, ok := bounds.Functions[name]; ok {
 		operand := clock // of the calendar's functions, if they have no other
 		if len(e.Args) > 0 {
@@ -68,7 +68,7 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 	case "time":
 		return clock
 	case "pi":
-		return c.scalar(func(int64) float64 { return math.Pi })
+		return c.constant(math.Pi)
 	case "vector":
 		return c.node(e.Args[0], s)
 	case "scalar":

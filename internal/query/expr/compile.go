@@ -253,7 +253,7 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 	}
 	switch e := e.(type) {
 	case *parser.NumberLiteral:
-		return c.scalar(func(int64) float64 { return e.Val })
+		return c.constant(e.Val)
 	case *parser.UnaryExpr:
 		if e.Op != parser.SUB {
 			return c.columns(e.Expr, s)
@@ -277,18 +277,26 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 	return c.fail(unsupported("a "+parser.DocumentedType(e.Type())+" expression", "write one that gives numbers"))
 }
 
-// scalar is the node of a number that depends on the instant alone.
-func (c *compiler) scalar(value func(t int64) float64) node {
+// scalar is the node of a number that depends on the instant alone. set gives a column its points.
+func (c *compiler) scalar(set func(*bounds.Column, Instants)) node {
 	return func(at Instants) (vector, error) {
 		err := c.reserve(0, 1, at.Count)
 		if err != nil {
 			return nil, err
 		}
 		column := c.newColumn(at.Count)
-		for i := range at.Count {
-			column.PutExactly(i, value(at.At(i)))
-		}
+		set(column, at)
 		return vector{{column: column}}, nil
+	}
+}
+
+func (c *compiler) constant(v float64) node {
+	return c.scalar(func(column *bounds.Column, _ Instants) { column.Fill(v) })
+}
+
+func setTimes(column *bounds.Column, at Instants) {
+	for i := range at.Count {
+		column.PutExactly(i, float64(at.At(i))/1000)
 	}
 }
 

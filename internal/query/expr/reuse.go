@@ -47,8 +47,11 @@ func NewKept(bytes int64, registerer prometheus.Registerer) *Kept {
 // keptRange is never changed. One without a voucher has no steps, and only notes that the range was asked for.
 type keptRange struct {
 	// voucher was given before any of the steps was evaluated, or has confirmed it since.
-	voucher           *query.Voucher
-	at                Instants
+	voucher *query.Voucher
+	at      Instants
+	// vouched is how many of the steps that holds for. The facts of those after settled were still coming in.
+	vouched           int
+	settled           int64
 	series            []keptSeries
 	ruled, incomplete []byte
 	// idleUntil is when keeping its steps is next tried, if that gained nothing.
@@ -79,9 +82,33 @@ func (e *evaluation) runReusing(p *program, at Instants) (vector, error) {
 		err := e.runSteps(p, into, 0, at.Count)
 		return into.all, err
 	}
+	warnings, expected := len(e.Warnings), old.expectedSteps(at)
+	if expected > 0 && expected < at.Count {
+		err := e.runSteps(p, into, expected, at.Count)
+		if err != nil {
+			return nil, err
+		}
+	}
 	began := time.Now()
 	voucher := e.vouch(p, at)
-	vouching, warnings := time.Since(began), len(e.Warnings)
+	vouching := time.Since(began)
+	if expected > 0 && expected < at.Count {
+		// The old voucher came before the kept and the new steps, and this one after both.
+		same := old.sameSteps(p, at, stepRange{0, at.Count}, voucher)
+		if len(same) > 0 && same[0].from == 0 && same[0].to >= expected {
+			err := e.addKept(into, old, []stepRange{{0, expected}})
+			e.Kept.reused.Add(float64(expected))
+			if err == nil && (len(e.Warnings) > warnings || !e.keep(key, voucher, into, same[0].to)) {
+				e.Kept.note(key, idleTime)
+			}
+			return into.all, err
+		}
+		e.Warnings = e.Warnings[:warnings]
+		err := e.empty(into)
+		if err != nil {
+			return nil, err
+		}
+	}
 	clean := old.cleanSteps(p, at, voucher)
 	newest, err := e.runAround(p, into, old, clean)
 	if err == nil && len(clean) > 0 && newest != (stepRange{}) {
@@ -89,7 +116,7 @@ func (e *evaluation) runReusing(p *program, at Instants) (vector, error) {
 		later := e.vouch(p, at)
 		if !standBeside(p, at, newest, voucher, later) {
 			voucher, clean, e.Warnings = later, nil, e.Warnings[:warnings]
-			err = e.runAfresh(p, into)
+			err = cmp.Or(e.empty(into), e.runSteps(p, into, 0, at.Count))
 		}
 	}
 	for _, steps := range clean {
@@ -98,7 +125,7 @@ func (e *evaluation) runReusing(p *program, at Instants) (vector, error) {
 	isQuick := len(clean) == 0 && time.Since(began) < (1+leastGain)*vouching && !e.Kept.Always
 	switch {
 	case err != nil || len(clean) == 1 && clean[0] == stepRange{0, at.Count}:
-	case voucher == nil || isQuick || len(e.Warnings) > warnings || !e.keep(key, voucher, into): // a warning has no step
+	case voucher == nil || isQuick || len(e.Warnings) > warnings || !e.keep(key, voucher, into, at.Count): // a warning has no step
 		e.Kept.note(key, idleTime)
 	}
 	return into.all, err
@@ -118,17 +145,21 @@ func (e *evaluation) runAround(p *program, into *splice, old *keptRange, clean [
 	return newest, err
 }
 
-// runAfresh empties a splice, and evaluates all its steps.
-func (e *evaluation) runAfresh(p *program, into *splice) error {
+// empty takes all steps out of a splice.
+func (e *evaluation) empty(into *splice) error {
 	clear(e.ruled)
 	clear(e.incomplete)
 	clear(into.index)
 	into.all = nil
-	err := e.hold(into.held)
-	if err != nil {
-		return err
+	return e.hold(into.held)
+}
+
+// expectedSteps returns how many of the first of some instants are kept, and will probably be vouched for.
+func (k *keptRange) expectedSteps(at Instants) int {
+	if k.vouched == 0 || at.First < k.at.First {
+		return 0
 	}
-	return e.runSteps(p, into, 0, into.at.Count)
+	return at.upTo(min(k.at.At(k.vouched-1), k.settled))
 }
 
 // standBeside tells whether two vouchers agree about all steps but some. The later one may be nil.
@@ -245,9 +276,8 @@ func (e *evaluation) vouch(p *program, at Instants) *query.Voucher {
 // stepRange is the steps from one up to another.
 type stepRange struct{ from, to int }
 
-// cleanSteps returns, in order, the steps of some instants that are kept, and for which a voucher vouches. That may be nil.
-// Each evaluation between them opens every series again, so it returns only the two longest ranges.
-func (k *keptRange) cleanSteps(p *program, at Instants, voucher *query.Voucher) (clean []stepRange) {
+// sameSteps returns, in order, those of some steps about whose facts the kept voucher agrees with another. That may be nil.
+func (k *keptRange) sameSteps(p *program, at Instants, steps stepRange, voucher *query.Voucher) (clean []stepRange) {
 	if voucher == nil || k.voucher == nil || !voucher.HasDeclarationsOf(k.voucher) {
 		return nil
 	}
@@ -264,10 +294,16 @@ func (k *keptRange) cleanSteps(p *program, at Instants, voucher *query.Voucher) 
 			add((from+to)/2, to)
 		}
 	}
-	from, to := at.upTo(k.at.First-1), at.upTo(k.at.last())
-	if from < to {
-		add(from, to)
+	if steps.from < steps.to {
+		add(steps.from, steps.to)
 	}
+	return clean
+}
+
+// cleanSteps returns, in order, the steps of some instants that are kept, and for which a voucher vouches. That may be nil.
+// Each evaluation between them opens every series again, so it returns only the two longest ranges.
+func (k *keptRange) cleanSteps(p *program, at Instants, voucher *query.Voucher) []stepRange {
+	clean := k.sameSteps(p, at, stepRange{at.upTo(k.at.First - 1), at.upTo(k.at.At(k.vouched - 1))}, voucher)
 	slices.SortFunc(clean, func(a, b stepRange) int { return cmp.Compare(b.to-b.from, a.to-a.from) })
 	clean = clean[:min(len(clean), 2)]
 	if len(clean) == 2 && clean[1].to-clean[1].from < at.Count/8 {
@@ -311,9 +347,12 @@ func (e *evaluation) addKept(into *splice, k *keptRange, clean []stepRange) erro
 	return nil
 }
 
-// keep keeps the steps of a splice, unless they are too many.
-func (e *evaluation) keep(key string, voucher *query.Voucher, from *splice) bool {
-	k := &keptRange{voucher: voucher, at: from.at, ruled: e.ruled.Append(nil), incomplete: e.incomplete.Append(nil)}
+// keep keeps the steps of a splice, unless they are too many. The voucher holds for so many of them.
+func (e *evaluation) keep(key string, voucher *query.Voucher, from *splice, vouched int) bool {
+	k := &keptRange{
+		voucher: voucher, at: from.at, vouched: vouched, settled: e.now - blockOf(from.at) - 2*query.MostDelivery,
+		ruled: e.ruled.Append(nil), incomplete: e.incomplete.Append(nil),
+	}
 	bytes := seriesBytes + int64(len(key)+2*from.at.Count) + voucher.Bytes()
 	var data []byte
 	for i := range from.all {

@@ -21,7 +21,9 @@ type Job struct {
 	// Reads is the time for which their sources must be open.
 	Reads model.Span
 
-	team         *Team
+	team *Team
+	// origin is the team's question, which has the same matchers and labels.
+	origin       *Question
 	memory       level.Memory
 	rows, listed atomic.Int64
 	// lacking is nil unless the question reports holes.
@@ -67,9 +69,9 @@ func (q *Question) costOf(s *catalog.Source) time.Duration {
 	return cost
 }
 
-// NewJob returns the job of a question, for some of its tasks.
-func (t *Team) NewJob(q *Question, tasks []Task) *Job {
-	j := &Job{Question: q, Tasks: tasks, Reads: q.Range(), team: t, memory: t.Memory, keys: map[string]bool{}}
+// NewJob returns the job of a question that stands for the team's with some index, for some of its tasks.
+func (t *Team) NewJob(index int, q *Question, tasks []Task) *Job {
+	j := &Job{Question: q, origin: t.Questions[index], Tasks: tasks, Reads: q.Range(), team: t, memory: t.Memory, keys: map[string]bool{}}
 	if q.ReportsHoles {
 		j.lacking = make(Steps, q.Buckets)
 	}

@@ -22,7 +22,7 @@ func TestAListThatIsCutGivesItsFirstRowsInLittleMemory(t *testing.T) {
 	q, memory := &Question{Function: Labels, MaxRows: 4, Cuts: true}, new(counted)
 	var replies [][]byte
 	for replica := range 2 {
-		w := Worker{turn: turn{Job: (&Team{Memory: memory}).NewJob(q, nil)}}
+		w := Worker{turn: turn{Job: (&Team{Questions: []*Question{q}, Memory: memory}).NewJob(0, q, nil)}}
 		for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(5000) {
 			if err := w.meet(appendText(appendText(nil, "id"), fmt.Sprint(2*i+replica))); err != nil {
 				t.Fatal(err)

@@ -21,6 +21,8 @@ import (
 // targetWork is a worker's memory for targets.
 type targetWork struct {
 	terms []*term // for each source of the chain, and spare ones
+	// resting has first terms of earlier tasks, the latest first. The next task of a question mostly meets the same series.
+	resting []*term
 	// fixed has the labels that all series of one source have.
 	fixed   []catalog.Label
 	fixedOf *catalog.Source
@@ -44,7 +46,9 @@ type term struct {
 	view.Samples
 	judged
 	metric string
-	next   int // lane
+	// question is the team's for which it has judged.
+	question *Question
+	next     int // lane
 }
 
 func (t *term) reset(metric string) {
@@ -55,8 +59,11 @@ func (t *term) reset(metric string) {
 
 func (w *Worker) addTargets() error {
 	defer func() {
-		for _, t := range w.targets.terms {
-			t.reset("")
+		for k, t := range w.targets.terms {
+			if k > 0 || !t.Rest() {
+				t.reset("")
+			}
+			t.Memory = nil
 		}
 		w.targets.fixedOf, w.targets.failures = nil, nil
 	}()
@@ -243,8 +250,15 @@ func (w *Worker) termFor(k, source int, metric string) *term {
 		w.targets.terms = append(w.targets.terms, new(term))
 		w.targets.terms[k].reset(metric)
 	}
+	if k == 0 && !w.hasOpened {
+		w.targets.wake(metric)
+	}
 	const keptNames = 1 << 14
 	t := w.targets.terms[k]
+	if t.question != w.origin {
+		t.forget()
+	}
+	t.question, w.hasOpened = w.origin, true
 	if t.metric != metric || len(t.verdicts) > keptNames {
 		t.TurnTo(metric)
 		t.forget()
@@ -254,6 +268,25 @@ func (w *Worker) termFor(k, source int, metric string) *term {
 	w.fix(source)
 	t.turnTo(w.targets.fixed, w.Matchers)
 	return t
+}
+
+// wake makes the first term one that has rested with a metric, if there is one. It is for a task that has opened no file yet.
+func (t *targetWork) wake(metric string) {
+	const mostResting = 3
+	if t.terms[0].metric == metric || t.terms[0].metric == "" {
+		return
+	}
+	i := slices.IndexFunc(t.resting, func(other *term) bool { return other.metric == metric })
+	if i < 0 && len(t.resting) < mostResting {
+		t.resting = append(t.resting, new(term))
+		t.resting[len(t.resting)-1].reset(metric)
+	}
+	if i < 0 {
+		i = len(t.resting) - 1
+	}
+	woken := t.resting[i]
+	copy(t.resting[1:], t.resting[:i])
+	t.terms[0], t.resting[0] = woken, t.terms[0]
 }
 
 // open has term k find the series of a source that match.

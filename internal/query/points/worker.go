@@ -51,6 +51,8 @@ type turn struct {
 	paid, paidSamples int64
 	paidLanes         int64 // for a batch of streams
 	unspent           time.Duration
+	// hasOpened tells that the task has used a term.
+	hasOpened bool
 }
 
 // Input is the sources of a task, open for reading.

@@ -20,7 +20,7 @@ func (sc *Scanner) ScanPoints(ctx context.Context, q *points.Question, selected 
 	for _, batch := range team.Batches {
 		tasks = append(tasks, batch[0]...)
 	}
-	job := team.NewJob(q, tasks)
+	job := team.NewJob(0, q, tasks)
 	return sc.runTasks(ctx, &scan{Input: in, isCostGuessed: team.HasTargets}, &reply{prefix: in.Prefix}, len(tasks), team.Cost, func(i int, w *worker) (err error) {
 		w.out, err = w.addPoints(ctx, w.out, job, &tasks[i], in)
 		return err
@@ -35,7 +35,7 @@ func (sc *Scanner) ScanProgram(ctx context.Context, program points.Program, team
 			if q.Range().Intersect(team.Questions[index].Range()) != q.Range() {
 				return nil, errors.New("a program asks about time for which nothing was selected")
 			}
-			job := team.NewJob(q, team.Batches[i][index])
+			job := team.NewJob(index, q, team.Batches[i][index])
 			for k := 0; k < len(job.Tasks) && err == nil; k++ {
 				rows, err = w.addPoints(ctx, rows, job, &job.Tasks[k], in)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
@@ -67,6 +68,7 @@ type folder struct {
 	// These are of one strand.
 	counts [2][]int
 	units  []int64
+	peak   vector.Summit
 }
 
 // Fold reduces the wanted series of a target in part of a grid by one stat, or with none only counts. It is far quicker than
@@ -260,9 +262,12 @@ func (f *folder) addStrand(name int32, st *strand) error {
 		begins, tos = samplesBefore(f.counts[0], st.present, begins), samplesBefore(f.counts[1], st.present, tos)
 		f.counts = [...][]int{begins, tos}
 	}
-	if f.stat == Sum {
+	done, err := f.slide(row, st, first, begins, ends(begins, tos))
+	switch {
+	case done || err != nil:
+	case f.stat == Sum:
 		err = f.addSums(row, st, first, begins, tos)
-	} else {
+	default:
 		err = cmp.Or(f.checkFinite(st), f.pickEach(row, st, first, begins, ends(begins, tos)))
 	}
 	addDifferences(row.Counts[first:], begins, tos)

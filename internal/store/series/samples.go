@@ -3,6 +3,7 @@ package series
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -88,11 +89,27 @@ func (s *Samples) Reset(metric string) {
 	if s.paid > worthKeeping || s.refusal != nil {
 		*s = Samples{meter: s.meter, mostTexts: s.mostTexts}
 	}
+	s.turnTo(metric + prefixEnd)
+	s.letGo()
+}
+
+// Rest is Reset for the same metric. It keeps the names of the series unless they are many, and tells whether it has.
+func (s *Samples) Rest() (keepsNames bool) {
+	const mostBytes = 128 << 10
+	if s.names.bytes > mostBytes || s.paid > 0 || s.refusal != nil {
+		s.Reset(strings.TrimSuffix(s.names.prefix, prefixEnd))
+		return false
+	}
+	s.letGo()
+	s.used = int64(s.names.bytes)
+	return true
+}
+
+func (s *Samples) letGo() {
 	s.cursors.close()
 	clear(s.folder.recent[:cap(s.folder.recent)])
 	clear(s.own.rows[:cap(s.own.rows)])
 	s.Times, s.Hours, s.Lanes, s.Watcher = nil, nil, s.Lanes[:0], nil
-	s.turnTo(metric + prefixEnd)
 	s.unpacked, s.lastHead, s.gathered = unpacked{}, nil, 0
 	s.release()
 }

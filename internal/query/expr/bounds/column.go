@@ -177,6 +177,14 @@ func (c *Column) PutExactly(step int, v float64) {
 	}
 }
 
+// Fill is PutExactly for each step of a new column.
+func (c *Column) Fill(v float64) {
+	vector.Fill(c.values, v)
+	for step := 0; step < len(c.values) && !isUsualValue(v); step++ {
+		c.PutExactly(step, v)
+	}
+}
+
 // putNear is Put for a finite value, beside which the true one lies.
 func (c *Column) putNear(step int, v float64, side exact.Side) {
 	var p Point

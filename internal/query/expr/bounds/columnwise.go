@@ -123,6 +123,13 @@ func (c *Column) putUsual(step int, v, least, most float64) bool {
 	return true
 }
 
+// putLosing sets the point of a step to a value that may have lost so much either way.
+func (c *Column) putLosing(step int, v, lost float64) {
+	if !(lost > 0) || !c.putUsual(step, v, 0-addUp(-v, lost), addUp(v, lost)) {
+		c.Put(step, new(Exactly(v).losing(lost, lost)))
+	}
+}
+
 // QuickNeg is the quick way of [Neg].
 func QuickNeg(v, least, most, _, _ float64) (_, _, _ float64) { return -v, -most, -least }
 

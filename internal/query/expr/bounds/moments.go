@@ -62,8 +62,8 @@ func slideSpread(squared bool) slider {
 			s.leaveAll()
 			return
 		}
-		s.peaks[0].begin(1, len(values))
-		s.peaks[1].begin(-1, len(values))
+		s.peaks[0].Begin(values, false)
+		s.peaks[1].Begin(values, true)
 		power := uint64(exact.Power(places))
 		var m moved
 		var sum int64
@@ -79,7 +79,7 @@ func slideSpread(squared bool) slider {
 			for _, d := range s.digits[m.newFrom:m.newTo] {
 				sum, squares = sum+d, squares.plus(wideProduct(d, d))
 			}
-			n, half := c.samples(), (s.peaks[0].of(c, values)-s.peaks[1].of(c, values))/2
+			n, half := c.samples(), (s.peaks[0].Of(int(c.first), int(c.last)+1)-s.peaks[1].Of(int(c.first), int(c.last)+1))/2
 			if n > min((1<<63-1)/s.greatestDigits, 1<<26) {
 				s.leave(c)
 				continue
@@ -95,7 +95,7 @@ func slideSpread(squared bool) slider {
 			case isExact && isRound(v):
 				points.PutExactly(int(c.step), v)
 			case deviation < float64(0.999*half)-math.Abs(values[c.first])*fewRoundings:
-				points.Put(int(c.step), new(Exactly(v).approximate()))
+				points.putLosing(int(c.step), v, v*fewRoundings+math.SmallestNonzeroFloat64)
 			default: // an answer with doubts may have been bounded by half the range, which a Caller does not pass
 				s.leave(c)
 			}
@@ -150,7 +150,7 @@ func (s *Sweep) slidePrediction(values []float64, points *Column) {
 			way := float64((end-origin)*n-l.x)/float64(n) + float64(1000*ahead) // from the mean time, in milliseconds
 			mean, rise := total/float64(n), float64(covariance/spread*way)
 			lost := (math.Abs(mean) + math.Abs(rise)) * 2 * fewRoundings
-			points.Put(int(c.step), new(Exactly(mean+rise).losing(lost, lost)))
+			points.putLosing(int(c.step), mean+rise, lost)
 		}
 	}
 }

@@ -78,39 +78,12 @@ func (s *Sweep) stepsUpTo(values []float64, upToo bool) []int64 {
 	return s.risen
 }
 
-// peak follows the greatest value of a window, or with a sign of -1 the least. The window has two parts. The older has
-// the peak from each of its values to its end, and the newer only its own. When the older is used up, the newer takes its place.
-type peak struct {
-	sign, newer   float64
-	older         []float64
-	middle, ahead int32 // where the newer part begins and ends
-}
-
-func (p *peak) begin(sign float64, samples int) {
-	*p = peak{sign: sign, older: buffers.Sized(p.older, samples)}
-}
-
-func (p *peak) of(c *cut, values []float64) float64 {
-	if c.first >= p.middle {
-		top, older := -inf, p.older[c.first:c.last+1]
-		for i, own := len(older)-1, values[c.first:c.last+1]; i >= 0; i-- {
-			top = max(top, own[i]*p.sign)
-			older[i] = top
-		}
-		p.middle, p.ahead, p.newer = c.last+1, c.last+1, -inf
-	}
-	for ; p.ahead <= c.last; p.ahead++ {
-		p.newer = max(p.newer, values[p.ahead]*p.sign)
-	}
-	return max(p.older[c.first], p.newer) * p.sign
-}
-
-func slidePeak(sign float64) slider {
+func slidePeak(least bool) slider {
 	return func(s *Sweep, values []float64, points *Column) {
-		s.peaks[0].begin(sign, len(values))
+		s.peaks[0].Begin(values, least)
 		for i := range s.cuts {
 			c := &s.cuts[i]
-			points.values[c.step] = s.peaks[0].of(c, values)
+			points.values[c.step] = s.peaks[0].Of(int(c.first), int(c.last)+1)
 		}
 	}
 }

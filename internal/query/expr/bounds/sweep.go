@@ -35,7 +35,7 @@ type Sweep struct {
 	// divisors has those of the steps whose points are quotients, and large the points that are not.
 	divisors Column
 	large    []largeSum
-	peaks    [2]peak
+	peaks    [2]vector.Summit
 	groups   []gathered
 	// hasOdd tells that some cut has no fraction.
 	hasOdd bool
@@ -202,13 +202,14 @@ func (s *Sweep) applyChanges(values []float64, points *Column, tallies *Tallies)
 	}
 	power := int64(exact.Power(places))
 	mostOver, divisors, digits := 1<<53/power, s.newDivisors(points.Len()), s.digits
-	for i := range s.cuts {
-		c := &s.cuts[i]
+	cuts, numerators := s.cuts, points.values[:len(divisors)]
+	for i := range cuts {
+		c := &cuts[i]
 		change := risen[c.last] - risen[c.first]
-		if max(change, -change) > c.most || c.over > mostOver || digits[c.first] < 2*change && s.isOdd(c, digits[c.first], change, places) {
+		if uint64(change+c.most) > uint64(2*c.most) || c.most < 0 || c.over > mostOver || digits[c.first] < 2*change && s.isOdd(c, digits[c.first], change, places) {
 			s.left = append(s.left, c.step)
 		} else {
-			points.values[c.step], divisors[c.step] = float64(change*c.times), float64(c.over*power)
+			numerators[c.step], divisors[c.step] = float64(change*c.times), float64(c.over*power)
 		}
 	}
 	s.divide(points)
@@ -216,13 +217,15 @@ func (s *Sweep) applyChanges(values []float64, points *Column, tallies *Tallies)
 
 // newDivisors returns the memory for the divisor of each step.
 func (s *Sweep) newDivisors(steps int) []float64 {
-	s.divisors.Reset(steps)
+	if s.divisors.Len() != steps { // those of absent points do not count
+		s.divisors.Reset(steps)
+	}
 	return s.divisors.values
 }
 
 // divide divides the points, which are whole numbers, by the sweep's divisors.
 func (s *Sweep) divide(points *Column) {
-	points.Combine(&s.divisors, exact.Dividing.Each, func(a, b Point, _ int) (p Point) {
+	points.Combine(&s.divisors, exact.DividingWholes.Each, func(a, b Point, _ int) (p Point) {
 		p.setNear(exact.WholeQuotient(int64(a.Lower), int64(b.Lower)))
 		return p
 	})
@@ -418,7 +421,7 @@ func (s *Sweep) applySlopes(values []float64, points *Column, tallies *Tallies) 
 		case !finite(line.lost):
 			s.left = append(s.left, c.step)
 		case points != nil:
-			points.Put(int(c.step), new(line.point()))
+			points.putLosing(int(c.step), line.slope, line.lost)
 		default:
 			tallies.At(int(c.step)).addSlope(line.slope, line.lost)
 		}
