@@ -40,15 +40,22 @@ type (
 	compressingKey struct{}
 )
 
-// WithRoundTrip returns the context for a connection's requests, given the round trip to its other end.
-// Without it, a client on another machine counts as far away.
-func WithRoundTrip(ctx context.Context, roundTrip time.Duration) context.Context {
-	return context.WithValue(ctx, roundTripKey{}, roundTrip)
+// RoundTrip measures the way to a connection's other end and back, if it can.
+type RoundTrip = func() (took time.Duration, known bool)
+
+// WithRoundTrip returns the context for a connection's requests. Each measures afresh, since the handshake may have met a busy
+// machine. Without that, a client on another machine counts as far away.
+func WithRoundTrip(ctx context.Context, measure RoundTrip) context.Context {
+	return context.WithValue(ctx, roundTripKey{}, measure)
 }
 
 func within(r *http.Request, limit time.Duration) bool {
-	roundTrip, known := r.Context().Value(roundTripKey{}).(time.Duration)
-	return known && roundTrip <= limit
+	measure, ok := r.Context().Value(roundTripKey{}).(RoundTrip)
+	if !ok {
+		return false
+	}
+	took, known := measure()
+	return known && took <= limit
 }
 
 // thinLinks remembers until when hosts count as slow, in Unix nanoseconds. If two hosts share a place, one

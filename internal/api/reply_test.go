@@ -59,6 +59,27 @@ func (s slowReader) Write(b []byte) (int, error) {
 	return s.ResponseRecorder.Write(b)
 }
 
+func measured(took time.Duration) RoundTrip {
+	return func() (time.Duration, bool) { return took, true }
+}
+
+func TestAConnectionThatProvesNearGetsNoMoreCompression(t *testing.T) {
+	took := 2 * far
+	ctx := WithRoundTrip(t.Context(), func() (time.Duration, bool) { return took, true })
+	for _, want := range []string{"gzip", ""} {
+		r, w := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/", nil), httptest.NewRecorder()
+		r.Header.Set("Accept-Encoding", "gzip")
+		serving(func(w http.ResponseWriter, _ *http.Request) error {
+			_, err := io.WriteString(w, strings.Repeat("1,", compressFrom))
+			return err
+		}).ServeHTTP(w, r)
+		if w.Header().Get("Content-Encoding") != want {
+			t.Errorf("at %v, the encoding is %q", took, w.Header().Get("Content-Encoding"))
+		}
+		took = nearby
+	}
+}
+
 func TestANearbyClientGetsCompressedRepliesOnlyWhileItsLinkIsThin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := serving(func(w http.ResponseWriter, _ *http.Request) error {
@@ -77,7 +98,7 @@ func TestANearbyClientGetsCompressedRepliesOnlyWhileItsLinkIsThin(t *testing.T) 
 			{thinFor, nearby, 0, ""},
 		} {
 			time.Sleep(step.after)
-			r := httptest.NewRequestWithContext(WithRoundTrip(t.Context(), step.roundTrip), http.MethodGet, "http://localhost/", nil)
+			r := httptest.NewRequestWithContext(WithRoundTrip(t.Context(), measured(step.roundTrip)), http.MethodGet, "http://localhost/", nil)
 			r.Header.Set("Accept-Encoding", "zstd, gzip")
 			w := slowReader{httptest.NewRecorder(), step.delay}
 			if handler.ServeHTTP(w, r); w.Header().Get("Content-Encoding") != step.want {
@@ -91,7 +112,7 @@ func TestOnlyAFarClientGetsThoroughCompression(t *testing.T) {
 	text := strings.Repeat("1234.5678901,", 5000)
 	var sizes []int
 	for _, roundTrip := range []time.Duration{far, 2 * far} {
-		ctx := WithRoundTrip(t.Context(), roundTrip)
+		ctx := WithRoundTrip(t.Context(), measured(roundTrip))
 		r := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/", nil)
 		r.Header.Set("Accept-Encoding", "gzip")
 		w := httptest.NewRecorder()

@@ -289,8 +289,6 @@ func underlying(conn net.Conn) *clientConn {
 
 // withDistance tells the API how far away a connection's client is.
 func withDistance(ctx context.Context, conn net.Conn) context.Context {
-	if took, known := roundTrip(underlying(conn).Conn); known {
-		return api.WithRoundTrip(ctx, took)
-	}
-	return ctx
+	own := underlying(conn).Conn
+	return api.WithRoundTrip(ctx, func() (time.Duration, bool) { return roundTrip(own) })
 }

@@ -1,4 +1,4 @@
-// Package numzip writes gzip for JSON that is mostly numbers, nearly three times as fast as the quickest level of
+// Package numzip writes gzip for JSON that is mostly numbers, three to five times as fast as the quickest level of
 // a general compressor, and 1.6 times as long. Any gzip reader reads it. journal/answer-cost.md has the measurements.
 //
 // One fixed Huffman code gives numerals four bits, so eight are packed at a time. Only other text, such as the
@@ -34,6 +34,8 @@ type Writer struct {
 	sum, size      uint32
 	// seen has where each hash was last met. A place from an earlier chunk merely fails to match.
 	seen [1 << tableBits]uint32
+	// phrases is the same for phrases.go.
+	phrases [1 << phraseBits]uint32
 }
 
 // NewWriter returns a writer that the caller must close.
@@ -46,7 +48,8 @@ func (w *Writer) Write(text []byte) (int, error) {
 			w.beginBlock()
 		}
 		w.sum, w.size = crc32.Update(w.sum, crc32.IEEETable, some), w.size+uint32(len(some))
-		if w.compress(some); w.send() != nil {
+		w.compressAll(some)
+		if w.send() != nil {
 			return 0, w.err
 		}
 	}
@@ -116,9 +119,21 @@ const ones = 0x0101010101010101
 
 func word(text []byte, at int) uint64 { return binary.LittleEndian.Uint64(text[at : at+8 : at+8]) }
 
-func (w *Writer) compress(text []byte) {
-	s, out, at := w.stream, w.out, 0
-	for last, previous := len(text)-16, uint64(0); at <= last; {
+func (w *Writer) compressAll(text []byte) {
+	at := 0
+	if accelerated {
+		at = w.compressPhrases(text)
+	}
+	for _, c := range text[w.compress(text, at, len(text)):] {
+		w.add(symbolCodes[c])
+	}
+}
+
+// compress codes some text from one place to another or somewhat further, and returns where it has stopped. It begins nothing
+// in the last few bytes of the text.
+func (w *Writer) compress(text []byte, at, to int) int {
+	s, out := w.stream, w.out
+	for last, previous := min(to-1, len(text)-16), uint64(0); at <= last; {
 		next := word(text, at)
 		places := next - firstNumeral*ones
 		others := (places | (places + (0x80-numerals)*ones)) & (0x80 * ones)
@@ -129,10 +144,18 @@ func (w *Writer) compress(text []byte) {
 		case others != 0:
 			n := uint32(bits.TrailingZeros64(others)) / 8
 			s, at = s.put(out, code{pack(places) & (1<<(numeralBits*n) - 1), numeralBits * n}), at+int(n)
+			if at >= to { // where the kernel for phrases goes on
+				continue
+			}
 			next = word(text, at)
 			from = w.swap(next, at)
 		case next != previous:
 			s, at, previous = s.put(out, code{pack(places), 8 * numeralBits}), at+8, next
+			if accelerated && at+32 <= to {
+				w.stream = s
+				at = numeralsKernel(&w.stream, &out[0], &text[0], at, to-32)
+				s, previous = w.stream, word(text, at-8)
+			}
 			continue
 		}
 		previous = 0
@@ -143,10 +166,8 @@ func (w *Writer) compress(text []byte) {
 		length := matching(text[from:], text[at:min(at+longest, len(text))])
 		s, at = s.put(out, lengthCodes[length]).put(out, distanceCode(at-from)), at+length
 	}
-	for _, c := range text[at:] {
-		s = s.put(out, symbolCodes[c])
-	}
 	w.stream = s
+	return at
 }
 
 // swap notes where some text is, and returns where its first five bytes may have been before.

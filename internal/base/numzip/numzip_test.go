@@ -81,6 +81,30 @@ func TestEveryLengthAndDistanceOfAMatch(t *testing.T) {
 	}
 }
 
+func TestPhrasesAndNumeralsOfEveryLengthComeBack(t *testing.T) {
+	defer func(was bool) { accelerated = was }(accelerated)
+	rng, kernels := rand.New(rand.NewPCG(3, 4)), accelerated
+	some := func(letters string, most int) (text []byte) {
+		for range rng.IntN(most + 1) {
+			text = append(text, letters[rng.IntN(len(letters))])
+		}
+		return text
+	}
+	for round := range 300 {
+		accelerated = kernels && round%10 > 0
+		phrases := make([][]byte, 1+rng.IntN(1<<rng.IntN(9)))
+		for i := range phrases {
+			phrases[i] = some("ab\"[:+,.0\x00\xac\xb9", 1<<rng.IntN(7))
+		}
+		var text []byte
+		for size := rng.IntN(3 * phraseWindow); len(text) < size; {
+			numerals := [...]string{",-./0123456789", "0", "01"}[rng.IntN(3)]
+			text = append(append(text, some(numerals, 1<<rng.IntN(9))...), phrases[rng.IntN(len(phrases))]...)
+		}
+		roundTrip(t, text, 1+rng.IntN(2*len(text)+1))
+	}
+}
+
 func FuzzRoundTrip(f *testing.F) {
 	f.Add([]byte{}, uint16(0))
 	f.Add([]byte("+,-./0123456789:\xac\xb9,,,,,,,,,,,,,,,,,[[[[1,2][1,2][[[[0,0,0,0,0,0,0,0,0,0,0,0,0,0]"), uint16(99))
