@@ -62,3 +62,22 @@ We began 1,200 at ce7dd425 with the [mend of a short target's sum](bugs/lost-spo
 Seeds seldom put several changes of a relay within a minute. About 900 short random lists that mixed only those, with lost samples and spools, gave eight wrong answers or bounds; a seed in 865 gave one.
 Two of the eight are the listed case of a job whose samples are all lost. In one, an operator retired a stream whose relay had no link. The other five led to mends.
 One more list ends with 3 readings in a tail where there were 2 before a restore, which [was a double count](bugs/hold-outlasts-a-short-term.md): `start r1`, `wait 25s`, `exporter e1 node down`, `series r1 both`, `wait 12s`, `series r1 queue`, `wait 7s`, `flag-label r1 z`.
+
+## Seeds from 8400001 and 8500001 on
+
+With schedule 1, 5 of 310 seeds from 8400001 on failed at 2957702a, and 6 of 600 from 8500001 on at d6e32565. That is **11 of 910, or 1.2%.** No mend between the two explains the difference.
+We also played 15 failed seeds of the last batch again, and 14 still failed. A class without "short list" comes from the seed's list and failure alone.
+
+| seeds | class | state |
+|---|---|---|
+| 8500590 | **a wrong answer**; short list | [Mended](bugs/restart-forgets-a-target-that-was-down.md) |
+| 8300878 | a copy across a handover; short list | [Mended](bugs/copy-across-a-handover-leaves-a-tail.md) |
+| 8300409, 8300431, 8300519, 8300667, 8300807, 8300934, 8301097, 8400019, 8400211, 8400226, 8400262, 8500447 | a producer changes, and its term cannot be put where it belongs. 8400226 has a short list: `fill-quota`, `series a2 queue`, `plan a2 2m` | open, and listed |
+| 8300511 | an old spool and a target's new label retract its earlier sums; short list: `copy-spool r1`, `zone e1 east`, `old-spool r1` | open, and like `dead-target-retracts-an-old-spools-sums.list` |
+| 8300922 | an old spool has half of a twin's first scrape, and that twin then rests. The sum waits, and the log names `--replica-label`; short list | open |
+| 8300494, 8300520, 8500354 | like `later-backup-brings-back-a-refusal.list`, `second-loss-cedes-kept-readings.list` and `handover-outruns-the-first-reading.list` | open, and listed |
+| 8300811 | the operator voids time that a full quota has kept undeclared | perhaps the world's fault. Nobody else has looked |
+| 8300874, 8400102, 8500104, 8500522, 8500535 | a refusal, a reading that is set aside, a renamed machine, and two holes | not traced |
+
+About half have one cause: terms are only appended. A spool cannot mend that. The catalog would have to move a term's end back, and so would every merge of a backup that has the later end.
+We did not try that, since [the last attempt](bugs/labels-before-a-planned-term-get-a-stand-in.md) traded wide answers for wrong ones. It is what stands between this rate and one well under 1%.

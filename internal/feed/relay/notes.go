@@ -189,6 +189,9 @@ func (r *Relay) loadNotes(hasSources bool) error {
 		case n.kind == memberNote:
 			r.resumeMember(&n)
 			return nil
+		case n.kind == downNote:
+			r.targets.resumeDown(n.name, n.down)
+			return nil
 		case n.kind == censusNote:
 			r.resumeCensus(&n, now)
 			return nil
@@ -309,6 +312,8 @@ const (
 	awaitedNote
 	// memberNote is named by a machine and its pool; see pools.go.
 	memberNote
+	// See downs.go for this one.
+	downNote
 )
 
 // name names a source in the spool.
@@ -343,6 +348,7 @@ type note struct {
 	recalled   recalled
 	awaited    awaitedTarget
 	member     string
+	down       downtime
 }
 
 func (n *note) encode() []byte {
@@ -421,6 +427,11 @@ func (n *note) code(c *coder) {
 		n.awaited.code(c)
 	case memberNote:
 		c.texts(&n.member)
+	case downNote:
+		codeList(c, &n.down.metrics, func(m *downMetric) {
+			c.texts(&m.name)
+			c.ints(&m.since)
+		})
 	case sitesNote:
 		n.sites.code(c)
 	case sendersNote:

@@ -500,6 +500,7 @@ func (r *request) store() error {
 		}
 		r.noteHeard()
 		r.savePairLabels()
+		r.saveDowns()
 		r.takeCensus()
 		r.addProofs()
 		r.gather()

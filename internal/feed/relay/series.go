@@ -284,9 +284,11 @@ func (r *request) deliverReports(reports []report) {
 			}
 		}
 		if report.gone {
+			r.targets.noteDown(&report, 0)
 			continue
 		}
 		rules, since := r.targets.expected(report, r.interval)
+		r.targets.noteDown(&report, since)
 		for _, rule := range rules {
 			if report.machine == "" {
 				r.warn("unnamed target", "a target is down and has never named its machine, so totals are incomplete "+
@@ -296,7 +298,7 @@ func (r *request) deliverReports(reports []report) {
 				continue
 			}
 			d := r.deliveryFor(key{report.machine, rule})
-			d.downSince = min(cmp.Or(d.downSince, since), since)
+			d.downSince = earlier(earlier(d.downSince, since), r.targets.notedDown(d.key, report.job))
 		}
 	}
 }

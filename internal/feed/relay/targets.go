@@ -33,6 +33,9 @@ type targets struct {
 	// named holds the machine of each target that has given a series, by [anySibling].
 	named    map[int64]string
 	supplies map[supplyKey]map[string]bool
+	// downs is by machine and job; see downs.go.
+	downs        map[name]downtime
+	unsavedDowns []name
 }
 
 type job struct {
@@ -81,8 +84,10 @@ func (t *targets) gives(machine, job string, target int64, rule *Rule) {
 func (t *targets) downBefore(k key, job string, first int64) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if one := t.machines[k.machine][job]; one != nil && one.downSince < first && first <= one.upSince && !t.fed[k] {
-		return one.downSince
+	one := cmp.Or(t.machines[k.machine][job], &target{model.Forever, model.Forever})
+	since := earlier(t.downs[name{k.machine, job}].sinceOf(k.rule.As), one.downSince)
+	if since < first && first <= one.upSince && !t.fed[k] {
+		return since
 	}
 	return 0
 }
