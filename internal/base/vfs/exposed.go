@@ -56,7 +56,7 @@ func Expose(fs FS, name string) (*Exposed, error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	if e.mapped {
-		_ = unix.Madvise(e.Bytes, unix.MADV_RANDOM) // which is only a hint
+		// It gets no hint of random access: Linux would then ignore which pages are in use, and evict them first.
 		runtime.AddCleanup(e, func(b []byte) { _ = unix.Munmap(b) }, e.Bytes)
 	}
 	return e, nil

@@ -139,7 +139,20 @@ func drawList(seed uint64) list {
 	if seed%5 == 0 && !old {
 		d.expireApart()
 	}
+	if seed%4 == 1 && slices.Contains(d.running, "history") {
+		d.addStoredTotals()
+	}
 	return withNights(d.list, seed)
+}
+
+// addStoredTotals lets the nodes store running totals, and then changes what those rest on while a node is down.
+func (d *drawing) addStoredTotals() {
+	for _, node := range []string{"n1", "n2"} {
+		d.list = append(d.list, "checkpoint all", "wait 7s", []string{"crash ", "kill "}[d.IntN(2)]+node)
+		d.addPlot([]string{"fill", "fill redeclare", "redeclare", "break-limit"}[d.IntN(4)])
+		d.list = append(d.list, "mend "+node, "wait 3s")
+	}
+	d.list = append(d.list, "checkpoint all")
 }
 
 // expireApart has only the histories' metric and target expire where all would. It draws nothing.
