@@ -40,9 +40,17 @@ func TestAStoredRecordIsBelievedOnlyWhileItHolds(t *testing.T) {
 		before, change step
 		derived        [2]int64 // with holds of one period, and of five
 	}{
-		"nothing":                     {change: func(*twoWays) {}},
-		"a reading of a later day":    {change: func(w *twoWays) { w.save(w.run("m2", 6*1440+1, 6*1440+9, 3)); w.flushUnsealed() }},
-		"an end on a later day":       {change: func(w *twoWays) { w.declare(wire.Machine{Name: "m2", End: new(start + 6*model.Day + model.Hour)}) }},
+		"nothing":                  {change: func(*twoWays) {}},
+		"a reading of a later day": {change: func(w *twoWays) { w.save(w.run("m2", 6*1440+1, 6*1440+9, 3)); w.flushUnsealed() }},
+		"an end on a later day":    {change: func(w *twoWays) { w.declare(wire.Machine{Name: "m2", End: new(start + 6*model.Day + model.Hour)}) }},
+		"a merge": {
+			before: func(w *twoWays) { w.save(w.run("m1", 4400, 4400, 6)) },
+			change: func(w *twoWays) { w.merge() },
+		},
+		"a reading that is merged": {
+			change:  func(w *twoWays) { w.save(w.run("m1", 2001, 2001, 6)); w.flushUnsealed(); w.merge() },
+			derived: [2]int64{4, 4},
+		},
 		"a reading in a long gap":     {change: func(w *twoWays) { w.save(w.run("m1", 4400, 4400, 6)) }, derived: [2]int64{4, 4}},
 		"a tail that becomes a gap":   {change: func(w *twoWays) { w.save(w.run("m1", 9000, 9000, 6)) }, derived: [2]int64{1, 1}},
 		"a tail that becomes a pause": {change: func(w *twoWays) { w.mark("m1", 8000, start+7*model.Day) }, derived: [2]int64{1, 1}},
@@ -92,6 +100,24 @@ func TestAStoredRecordIsBelievedOnlyWhileItHolds(t *testing.T) {
 			})
 		}
 	}
+}
+
+// merge leaves each day one part, and the stores nothing of that in memory.
+func (w *twoWays) merge() {
+	var merges int
+	for _, s := range w.stores {
+		for hours := range int64(4) {
+			merged, err := s.Compact(start + 7*model.Day + hours*model.Hour)
+			must(w.t, err)
+			if merged {
+				merges++
+			}
+		}
+	}
+	if merges == 0 {
+		w.t.Fatal("nothing was merged")
+	}
+	w.reopenStored()
 }
 
 func (w *twoWays) mark(machine string, readings, at int64) {

@@ -66,7 +66,14 @@ func (s *Shard) merging(parts []*part) *Chore {
 		return c
 	}
 	whole := len(parts) == len(partsOf(s.parts, parts[0].day)) && parts[len(parts)-1].seen >= parts[0].end()
-	c.commit = v.replace
+	var notes lineage
+	c.commit = func() error {
+		err := v.replace()
+		if err == nil {
+			s.derived.noteDescent(v.day, notes)
+		}
+		return err
+	}
 	c.prepare = func(goOn func() error) error {
 		_, err := v.write(goOn)
 		if err == nil {
@@ -74,6 +81,9 @@ func (s *Shard) merging(parts []*part) *Chore {
 		}
 		if err == nil {
 			v.result.whole = whole
+		}
+		if err == nil && s.derived.exists(v.day) {
+			notes = s.derived.descentOf(v.result, parts)
 		}
 		return err
 	}

@@ -27,14 +27,15 @@ const derivedPrefix, derivedSuffix = "totals-", ".tmp"
 
 // Derived is those files of a shard. Each is known by a time in its days. It is safe for concurrent use.
 type Derived struct {
-	shard *Shard
+	shard    *Shard
+	lineages sync.Map // of lineage, by the first day
 
 	mu sync.Mutex
 	// open has the files that have been asked for, by their first day. It is empty for one that is absent or distrusted.
 	open map[int64]derivedFile
-	// replaced counts the changes to the files, and distrusted those that were found unsound.
-	replaced, distrusted uint64
-	closed               bool
+	// replaced counts the changes to the files, and upsets whatever else may have left a record without its proof.
+	replaced, upsets uint64
+	closed           bool
 }
 
 type derivedFile struct {
@@ -45,20 +46,20 @@ type derivedFile struct {
 // Derived returns the files of running totals of the reader's shard. They outlive the reader.
 func (r *Reader) Derived() *Derived { return &r.shard.derived }
 
-func firstDerivedDay(t int64) int64 { return model.Floor(day(t), DerivedDays) }
+func firstDerivedDay(day int64) int64 { return model.Floor(day, DerivedDays) }
 
 func derivedName(first int64) string { return fmt.Sprint(derivedPrefix, first) }
 
 // derivedEnd returns the end of the days of a file, if its name is such a one's.
 func derivedEnd(name string) (end int64, is bool) {
 	number, is := strings.CutPrefix(name, derivedPrefix)
-	first, err := strconv.ParseInt(number, 10, 32)
+	first, err := strconv.ParseInt(strings.TrimSuffix(number, lineageSuffix), 10, 32)
 	return (first + DerivedDays) * model.Day, is && err == nil
 }
 
 // Open returns what parse has made of a file, which it keeps. It returns nil if the file is absent or cannot be read.
 func (d *Derived) Open(t int64, parse func(*vfs.Exposed) (any, error)) any {
-	first := firstDerivedDay(t)
+	first := firstDerivedDay(day(t))
 	d.mu.Lock()
 	file, known := d.open[first]
 	replaced, closed := d.replaced, d.closed
@@ -101,7 +102,7 @@ func (d *Derived) Distrust(exposed *vfs.Exposed) {
 	for first, file := range d.open {
 		if file.Exposed == exposed {
 			file.close()
-			d.open[first], d.distrusted = derivedFile{}, d.distrusted+1
+			d.open[first], d.upsets = derivedFile{}, d.upsets+1
 		}
 	}
 }
@@ -127,14 +128,17 @@ func (d *Derived) close() {
 }
 
 // CloseFiles has each file opened afresh when it is next asked for.
-func (d *Derived) CloseFiles() { d.forget(func(int64) bool { return true }) }
+func (d *Derived) CloseFiles() {
+	d.forget(func(int64) bool { return true })
+	d.lineages.Clear()
+}
 
 // errNoRoom keeps running totals from taking the room of readings.
 var errNoRoom = errors.New("the disk has no room to spare")
 
 // Write replaces a file with what fill writes. It fails if another call is writing that file.
 func (d *Derived) Write(t int64, fill func(write func([]byte) error) error) error {
-	s, first := d.shard, firstDerivedDay(t)
+	s, first := d.shard, firstDerivedDay(day(t))
 	name := derivedName(first)
 	f := &pending{shard: s}
 	f.path = s.pathOf(name + derivedSuffix)
@@ -184,6 +188,7 @@ func (d *Derived) Remove(gone func(days model.Span) bool) error {
 	}
 	return s.whileOpen(func() error {
 		defer d.forget(isGone)
+		d.lineages.Clear()
 		names, err := s.fs.List(s.dir)
 		for _, name := range names {
 			end, is := derivedEnd(name)
@@ -209,7 +214,7 @@ func (s *Shard) whileOpen(change func() error) error {
 // and when the shard is closed.
 func (d *Derived) Arrangement(before int64) (digest uint64) {
 	d.mu.Lock()
-	s, digest := d.shard, d.distrusted+1
+	s, digest := d.shard, d.upsets+1
 	d.mu.Unlock()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -232,21 +237,14 @@ func (n partName) digest(content uint64) uint64 {
 }
 
 // DigestOfDay returns a checksum of the reader's parts of a day, and of the figures that they have of each source of a metric.
-// It tells whether they all have such figures.
+// A merge leaves it as it is. It tells whether they all have such figures.
 func (r *Reader) DigestOfDay(metric uint32, midnight int64) (digest uint64, ok bool, _ error) {
 	from, to := overlapping(r.parts, model.Span{From: midnight, To: midnight + model.Day})
-	for _, p := range r.parts[from:to] {
-		o, err := p.open()
-		if err != nil || o.groups == nil {
-			return 0, false, r.shard.note(err)
-		}
-		content, err := o.groups.Digest(metric)
-		if err != nil {
-			return 0, false, r.shard.note(err)
-		}
-		digest += p.digest(content)
+	digest, err := r.shard.derived.digestOf(r.parts[from:to], metric)
+	if errors.Is(err, errNoFigures) {
+		return 0, false, nil
 	}
-	return digest, true, nil
+	return digest, err == nil, r.shard.note(err)
 }
 
 // ExpectDigests asks the disk for what [Reader.DigestOfDay] will read of some days.

@@ -21,7 +21,7 @@ const (
 	// So many parts are read at once, and so many bytes of each. More would hold up the syncs of the log.
 	partsAhead, bytesAhead = 4, 1 << 20
 	// A reader that goes slowly rests for so many times as long as it has read.
-	restAhead = 7
+	restAhead = 15
 )
 
 // ReadAhead fills the file cache with what questions want most. Any replica is asked about the last days, and a shard's home about

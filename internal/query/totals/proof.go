@@ -17,7 +17,8 @@ import (
 //
 //   - the lanes that are alive, each with its id, its limits, and what is declared of it;
 //   - each of their holes that touches the day, or the reach of a hold before it, whole. Readings come only into holes;
-//   - the parts of those days, with their figures of each source. So other values between the same holes are noticed too.
+//   - the parts of those days, with their figures of each source. So other values between the same holes are noticed too;
+//   - the cluster.
 //
 // Which lanes are blind rests on other sources. The record says that itself, and it is compared likewise.
 
@@ -102,7 +103,7 @@ func (m *maker) proveDay(p *proved, midnight int64, declared *inventory.Snapshot
 		}
 		parts[i] = digest
 	}
-	p.proof = 1 | hashWords(uint64(midnight), uint64(r.period), uint64(r.width), uint64(r.reach), lanes, parts[0], parts[1])
+	p.proof = 1 | hashWords(uint64(midnight), uint64(r.period), uint64(r.width), uint64(r.reach), lanes, parts[0], parts[1], xxh3.HashString(declared.ID))
 	p.blind, err = m.blindIn(p.lanes, model.Span{From: midnight, To: midnight + model.Day}, declared)
 	return err
 }
