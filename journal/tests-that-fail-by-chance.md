@@ -67,3 +67,9 @@ starts after the same write, its nine nodes peaked at 925 to 2,628 MiB. The scri
 
 **Second reading,** of the text alone: it is as strict. Only the old program is tried again, it must still die at two starts in a row, and a fourth miss fails the script. Today's program has the same memory, one start and the same checks.
 Each miss costs 90 s and a new set-up, and a script has 8 minutes. So on a busy host the limit ends it before the last tries, which fails it too.
+
+## A node that had yet to hear of a machine
+
+`TestOpenAnEvaluatorThatGivesNoSignPassesOverALateBreach` once read 0 for 10 in its first answer, just after its machine was declared. The test takes the first figure of the reply, which of two bounds is the lower.
+How far an instant moves back was worked out on the node's own inventory, and not again when its question brought a newer one. So a node that was behind answered the unsettled instant, with true but wide bounds. For a rule, that could fire at `/possible`.
+The evaluation now starts again if the newer inventory gives another instant. The failed run kept no whole reply, so that this was its cause is an inference. `TestANodeThatIsBehindAnswersTheSameInstantAsAnyOther` gives the same 0 without the fix.

@@ -1,11 +1,13 @@
 package query_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -126,5 +128,37 @@ func TestReadingsKeepTheirLabelsWhileAVoidChangesTheirTerms(t *testing.T) {
 	all, _, _, err := engineOf(p, func(int) { p.Void() }).Readings(t.Context(), asking(t, "load[5m]", 1))
 	if err != nil || len(all) != 2 || all[0].Labels.Get("site") != "ayr" {
 		t.Errorf("got %v and %v", all, err)
+	}
+}
+
+// behind is a node that learns of a declaration only from its first question.
+type behind struct {
+	*query.Pair
+	stale *inventory.Snapshot
+}
+
+func (b *behind) Current() *inventory.Snapshot { return cmp.Or(b.stale, b.Pair.Current()) }
+
+func TestANodeThatIsBehindAnswersTheSameInstantAsAnyOther(t *testing.T) {
+	for _, text := range []string{`sum(load{machine="c"})`, `sum(load{machine="c"}) > 0`} {
+		p := query.NewPair(t)
+		node := &behind{p, p.Current()}
+		p.Declare("c")
+		p.Send("c", 1, 30)
+		engine := engineOf(p, func(int) { node.stale = nil })
+		engine.Inventory, engine.Now = node, func() time.Time { return time.UnixMilli(query.PairMinute(30) + 1) }
+		evaluate := func() string {
+			request := asking(t, text, 1)
+			request.Settling = expr.MoveBack
+			result, err := engine.Evaluate(t.Context(), request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return fmt.Sprint(result.At, result.Series)
+		}
+		first := evaluate()
+		if node.stale != nil || first != evaluate() {
+			t.Errorf("%s gives %s, and then %s", text, first, evaluate())
+		}
 	}
 }

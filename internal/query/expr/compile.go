@@ -48,6 +48,9 @@ type program struct {
 	isCertain bool
 	// assumed is what the inventory had a say in. Two programs of one expression that agree in it are the same.
 	assumed []string
+	// settled is what [evaluation.settledBy] gave for the instants settledAt, once it has run.
+	settled   trail
+	settledAt Instants
 }
 
 // scope is where in an expression a part stands.

@@ -290,7 +290,7 @@ func (e *evaluation) evaluateOneState() (*Result, error) {
 }
 
 // evaluate compiles on the node's own inventory, which the leaves' questions bring up to date. If the newer one gives
-// another program, it starts again.
+// another program, or another instant to answer, it starts again.
 func (e *evaluation) evaluate() (*Result, error) {
 	for {
 		before := e.Inventory.Current()
@@ -310,7 +310,8 @@ func (e *evaluation) evaluate() (*Result, error) {
 			return result, err
 		default:
 			evaluated := e.Expr
-			if newer, refusal := e.prepare(); refusal != nil || slices.Equal(newer.assumed, p.assumed) && e.Expr.String() == evaluated.String() {
+			newer, refusal := e.prepare()
+			if refusal != nil || slices.Equal(newer.assumed, p.assumed) && e.Expr.String() == evaluated.String() && e.settlesAlike(p, newer) {
 				return result, cmp.Or(err, refusal)
 			}
 		}

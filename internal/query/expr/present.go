@@ -7,7 +7,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
-	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -50,14 +49,15 @@ func (e *evaluation) eachNearNow(p *program, at Instants, visit func(l *leaf, of
 // runSettled is run for instants that may reach the present. There, readings that are not yet due leave a
 // healthy site with a lower bound near zero, which would fire every "below" alert.
 func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, error) {
-	if e.isRule(p) {
-		return e.runRule(p, at)
-	}
-	settled := int64(model.Forever) // the newest instant whose windows hold only readings that are due
-	err := e.eachNearNow(p, at, func(l *leaf, offset int64) { settled = min(settled, l.survey.due-1+offset) })
+	t, err := e.settledBy(p, at)
 	if err != nil {
 		return nil, at, err
 	}
+	p.settled, p.settledAt = t, at
+	if e.isRule(p) {
+		return e.runRule(p, at, t)
+	}
+	settled := t.moving
 	if e.Settling == Present {
 		at = e.settle(at, settled)
 		v, err := e.runAt(p, at)

@@ -84,19 +84,35 @@ func (t *trail) join(other trail, offset int64) {
 	}
 }
 
-// runRule is run for a rule. While its instant stands still, nothing is certain: the evaluator would count that time towards
-// its "for".
-func (e *evaluation) runRule(p *program, at Instants) (vector, Instants, error) {
-	t := trail{model.Forever, model.Forever, model.Forever, model.Forever}
+// settledBy returns the newest instants that the node's own inventory lets a program answer. Unless a rule asks, only moving is set:
+// the newest instant whose windows hold only readings that are due.
+func (e *evaluation) settledBy(p *program, at Instants) (trail, error) {
+	t, isRule := trail{model.Forever, model.Forever, model.Forever, model.Forever}, e.isRule(p)
 	var failure error
 	err := e.eachNearNow(p, at, func(l *leaf, offset int64) {
+		if !isRule {
+			t.moving = min(t.moving, l.survey.due-1+offset)
+			return
+		}
 		own, err := e.trailOfAll(l.plan.Selector)
 		t.join(own, offset)
 		failure = cmp.Or(failure, err)
 	})
-	if err = cmp.Or(err, failure); err != nil {
-		return nil, at, err
+	return t, cmp.Or(err, failure)
+}
+
+// settlesAlike tells whether a program that was compiled on a newer inventory would answer the instants that one has.
+func (e *evaluation) settlesAlike(p, newer *program) bool {
+	if p.settledAt.Count == 0 {
+		return true
 	}
+	t, err := e.settledBy(newer, p.settledAt)
+	return err == nil && t == p.settled
+}
+
+// runRule is run for a rule. While its instant stands still, nothing is certain: the evaluator would count that time towards
+// its "for".
+func (e *evaluation) runRule(p *program, at Instants, t trail) (vector, Instants, error) {
 	moving := min(t.moving, t.ofFirst)
 	stands := e.Settling == MoveBack && t.standing <= min(moving, at.First)
 	at = e.settle(at, min(moving, t.standing-1))
