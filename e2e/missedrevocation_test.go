@@ -59,6 +59,9 @@ func TestACutOffNodeShowsARevokedTokenNothing(t *testing.T) {
 		t.Errorf("the token that the node's credentials name got %d", status)
 	}
 	asking.Wait()
+	for path, want := range map[string]int{"/-/healthy": http.StatusOK, "/certain/-/healthy": http.StatusOK, "/-/ready": http.StatusServiceUnavailable} {
+		waittest.Eventually(t, path+" needs no token", func() bool { return statusOf(t, web, cluster.URL(2)+path, "") == want })
+	}
 }
 
 func statusOf(t *testing.T, web *http.Client, url, token string) int {

@@ -149,6 +149,8 @@ func (s *server) routes() map[string]methods {
 	}
 	for _, path := range promapi.Paths() {
 		routes[path] = methods{get: prometheusAPI, post: prometheusAPI}
+		routes[promapi.Probe(path, "ready")] = routes["/v1/ready"]
+		routes[promapi.Probe(path, "healthy")] = methods{get: {probe, healthy}}
 	}
 	return routes
 }
@@ -214,6 +216,11 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 		return wire.Unavailablef("%v", err)
 	}
 	return writeJSON(w, http.StatusOK, map[string]bool{"ready": true})
+}
+
+// healthy says only that the node runs, so that nothing restarts a node that is catching up.
+func healthy(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, map[string]bool{"healthy": true})
 }
 
 func (s *server) cluster(w http.ResponseWriter, r *http.Request) error {

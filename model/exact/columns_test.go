@@ -110,7 +110,7 @@ func TestOrdersAreTheSameWithAndWithoutVectors(t *testing.T) {
 		for _, hasWideVectors = range []bool{false, had} {
 			r, left := Figures{slices.Clone(a.Values), slices.Clone(a.Least), slices.Clone(a.Most)}, make([]byte, 3)
 			orders.Each(r, r, b, left, round&8 != 0, -1)
-			seen[fmt.Sprint(r, left)] = true
+			seen[fmt.Sprintf("%v %x", r, left)] = true
 		}
 		if len(seen) != 1 {
 			t.Fatalf("%v of %v and %v gives %v", orders, a, b, seen)

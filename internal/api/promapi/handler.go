@@ -47,6 +47,8 @@ func New(engine *expr.Engine, asker func(*http.Request) string) http.Handler {
 		"label/{name}/values": taking(s.lookingUp((*lookUp).labelValues), "match[]", "start", "end", "limit"),
 		"series":              taking(s.lookingUp((*lookUp).series), "match[]", "start", "end", "limit"),
 		"metadata":            s.lookingUp((*lookUp).metadata),
+		"format_query":        showing(formatted),
+		"parse_query":         showing(syntaxTree),
 		// Grafana asks for these whether or not a dashboard uses them. The archive has none.
 		"query_exemplars":  always([]any{}),
 		"rules":            always(map[string][]any{"groups": {}}),

@@ -24,6 +24,9 @@ func Paths() []string {
 	return paths
 }
 
+// Probe returns the path of Prometheus's probe of some name, beside one of [Paths].
+func Probe(under, name string) string { return strings.TrimSuffix(under, root) + "/-/" + name }
+
 // Serves tells whether a path is one of the API's.
 func Serves(path string) bool {
 	return slices.ContainsFunc(Paths(), func(under string) bool { return strings.HasPrefix(path, under) })

@@ -107,7 +107,7 @@ func TestEveryWorldLiesWithinTheBounds(t *testing.T) {
 			return f(p, s[0])
 		}
 	}
-	all["quantile"] = aggregated(func(p []Point, share Point) Point { return Quantile(share, p) })
+	all["quantile"] = aggregated(func(p []Point, share Point) Point { return quantileOfPoints(share, p) })
 	for name, f := range Aggregations {
 		all[name] = aggregated(func(p []Point, _ Point) Point { return f(p) })
 	}
@@ -255,7 +255,7 @@ func TestBoundsAreAsTightAsTheirInputs(t *testing.T) {
 		{avg(mixed), between(10.0/3, 14)},
 		{count(mixed), between(2, 4)},
 		{greatest(mixed), between(6, 30)},
-		{Quantile(Exactly(0.5), mixed), between(4, 8.5)},
+		{quantileOfPoints(Exactly(0.5), mixed), between(4, 8.5)},
 		{ranked[0], between(10, 20)},
 		{ranked[1], maybe(between(5, 12))},
 		{ranked[2], maybe(Exactly(6))},

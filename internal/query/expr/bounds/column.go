@@ -53,12 +53,6 @@ func (c *Column) Reset(steps int) {
 // Len returns the number of its steps.
 func (c *Column) Len() int { return len(c.values) }
 
-// Bytes returns its memory.
-func (c *Column) Bytes() int64 {
-	const oddBytes = 56
-	return int64(8*ColumnFloats*len(c.values) + oddBytes*cap(c.odd))
-}
-
 // oddAt returns the odd point of a step, or nil.
 func (c *Column) oddAt(step int) *Point {
 	i := math.Float64bits(c.values[step]) - (absentBits + 1)

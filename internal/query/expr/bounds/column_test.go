@@ -209,7 +209,7 @@ func checkHalf(t *testing.T, how Aggregator, halves *Halves, step int, single *h
 	points := single.spelledPoints(nil)
 	switch how {
 	case "quantile":
-		want = Quantile(share, points)
+		want = quantileOfPoints(share, points)
 	case "stddev", "stdvar":
 		want = Aggregations[string(how)](points)
 		ends := slices.Clone(points)

@@ -53,8 +53,8 @@ func isWithin(p, before Point) bool {
 
 func TestTheWidestBoundsOnlyNarrow(t *testing.T) {
 	all := map[string]Aggregation{
-		"quantile": func(p []Point) Point { return Quantile(Exactly(0.3), p) },
-		"median":   func(p []Point) Point { return Quantile(Exactly(0.5), p) },
+		"quantile": func(p []Point) Point { return quantileOfPoints(Exactly(0.3), p) },
+		"median":   func(p []Point) Point { return quantileOfPoints(Exactly(0.5), p) },
 		"scalar":   Scalar,
 	}
 	for name, f := range Aggregations {

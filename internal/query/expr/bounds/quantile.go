@@ -9,14 +9,9 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
-// Quantile is PromQL's, which interpolates between neighbours and sorts NaN first.
-func Quantile(share Point, points []Point) Point {
-	return quantileBeside(share, points, &noUsualPoints)
-}
-
 var noUsualPoints usualPoints
 
-// quantileBeside is Quantile for some usual points more.
+// quantileBeside is PromQL's quantile of two kinds of points. It interpolates between neighbours, and sorts NaN first.
 func quantileBeside(share Point, points []Point, usual *usualPoints) Point {
 	r := rankings.Get().(*ranking)
 	defer rankings.Put(r)
@@ -282,7 +277,7 @@ func (r *exactRank) below(least, next float64) float64 {
 	return max(least, plus(times(Exactly(least), r.rest), times(Exactly(next), r.weight)).widest().Lower)
 }
 
-// in is [Quantile] of exact values, which are sorted around the share's rank. The share is from 0 to 1.
+// in is the quantile of exact values, which are sorted around the share's rank. The share is from 0 to 1.
 func (q *quantilePlace) in(sorted []float64, share float64) Point {
 	last := len(sorted) - 1
 	if share != q.share || len(sorted) != q.count {

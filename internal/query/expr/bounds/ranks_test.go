@@ -7,6 +7,10 @@ import (
 )
 
 // wholeSortQuantile is the least quantile of one value of each point, by sorting them all for each number of possible ones.
+func quantileOfPoints(share Point, points []Point) Point {
+	return quantileBeside(share, points, &noUsualPoints)
+}
+
 func wholeSortQuantile(share float64, points []Point, value func(Point) float64, of func(float64, int, func(int) float64) float64) float64 {
 	certain, possible := splitValues(points, value)
 	least := inf
@@ -35,7 +39,7 @@ func TestAQuantileOfManyIsThatOfAWholeSort(t *testing.T) {
 			points[i].Missing = random.Int64N(30) / 29
 			missing += points[i].Missing
 		}
-		got := Quantile(share, points)
+		got := quantileOfPoints(share, points)
 		least := wholeSortQuantile(share.Lower, points, func(p Point) float64 { return p.widest().Lower }, quantileBelow)
 		most := -wholeSortQuantile(minus(Exactly(1), share).widest().Lower, points, func(p Point) float64 { return -p.widest().Upper }, quantileBelow)
 		value := wholeSortQuantile(share.Lower, points, func(p Point) float64 { return p.Lower }, quantileOf)

@@ -26,7 +26,7 @@ func TestEachBoundCarriesItsOwnLoss(t *testing.T) {
 		t.Errorf("the rest is %+v", got)
 	}
 	points := []Point{Exactly(1.5), Exactly(2.5), total, total}
-	for name, p := range map[string]Point{"stddev": Aggregations["stddev"](points), "quantile": Quantile(Exactly(0.5), points)} {
+	for name, p := range map[string]Point{"stddev": Aggregations["stddev"](points), "quantile": quantileOfPoints(Exactly(0.5), points)} {
 		if got := p.Outer(); got.Lower != p.Lower {
 			t.Errorf("the lower bound of %s moved from %v to %v", name, p.Lower, got.Lower)
 		}
@@ -55,7 +55,7 @@ func TestALossThatReachesZeroIsNotRoundedInwards(t *testing.T) {
 		for name, p := range map[string]Point{
 			"+": Operators["+"](size, scaled), "-": Neg(Operators["-"](Neg(size), scaled)),
 			"sum": Aggregations["sum"]([]Point{size, scaled}), "avg": Aggregations["avg"]([]Point{size, scaled}),
-			"quantile": Quantile(Exactly(0.3), []Point{size, scaled}),
+			"quantile": quantileOfPoints(Exactly(0.3), []Point{size, scaled}),
 		} {
 			if got := p.Outer(); got.Lower > 1e-9*v {
 				t.Fatalf("%s of %v has the lower bound %v", name, v, got.Lower)
