@@ -9,7 +9,7 @@ import "math"
 // Where nothing was rounded, the three lists may be the same memory.
 type Figures struct{ Values, Least, Most []float64 }
 
-// Operation is one of arithmetic.
+// Operation is an operation of arithmetic.
 type Operation int
 
 // The operations.

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// drawFigure returns one of some kind. Many lie at the edges of what a short decimal is.
+// drawFigure returns a figure of some kind. Many lie at the edges of what a short decimal is.
 func drawFigure(random *rand.Rand, kind int) float64 {
 	v := float64(random.Int64N(1<<random.IntN(54)+1)) / tens[random.IntN(len(tens))]
 	switch kind {

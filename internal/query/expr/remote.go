@@ -326,7 +326,7 @@ type taker struct {
 	*evaluation
 	steps int
 	taken vector
-	// tallies has those of each series that is a group, and places the index of each such by its row's key.
+	// tallies has the tallies of each series that is a group, and places the index of each such by its row's key.
 	tallies []*bounds.Tallies
 	places  map[string]int
 }

@@ -24,7 +24,7 @@ type windowWork struct {
 	ofGist   bounds.Window
 	most     []float64
 	sweep    bounds.Sweep
-	// allHoles has those of the whole chain.
+	// allHoles has the holes of the whole chain.
 	allHoles []model.Hole
 }
 

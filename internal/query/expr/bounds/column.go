@@ -90,7 +90,7 @@ func (c *Column) IsUsual(step int) bool { return c.values[step] == c.values[step
 // IsAbsent tells whether the point of a step is.
 func (c *Column) IsAbsent(step int) bool { return math.Float64bits(c.values[step]) == absentBits }
 
-// Presence returns that of the point of a step.
+// Presence tells whether a step has a point.
 func (c *Column) Presence(step int) Presence {
 	switch v := c.values[step]; {
 	case v == v:

@@ -116,7 +116,7 @@ func (s *sheets) receive(r *codec.Reader, steps, first int) {
 	}
 }
 
-// usualPoints is those that a group has at one step.
+// usualPoints is the usual points that a group has at one step.
 type usualPoints struct {
 	values []float64
 	// ways is empty if nothing was lost. Otherwise it has the two bytes of a sheet for each value.

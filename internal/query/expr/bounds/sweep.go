@@ -32,7 +32,7 @@ type Sweep struct {
 	// columns has the values of a subquery's points and their widest bounds, and widest the results for one of those.
 	columns [3][]float64
 	widest  [2]Column
-	// divisors has those of the steps whose points are quotients, and large the points that are not.
+	// divisors has the divisors of the steps whose points are quotients, and large the points that are not.
 	divisors Column
 	large    []largeSum
 	peaks    [2]vector.Summit
