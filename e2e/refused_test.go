@@ -62,3 +62,30 @@ func TestASiteAtItsQuotaStopsNoQuestionAboutOthers(t *testing.T) {
 		t.Errorf("after the refusal, the answer is %+v, %v", a, err)
 	}
 }
+
+func TestASiteAtItsQuotaChangesNoOtherSitesAvailability(t *testing.T) {
+	g := newGuarded(t)
+	start := g.yesterday - 3*model.Day
+	silent := jobsAt("n2.troon", "troon", hourly(0, 64))
+	silent.Start = &start
+	g.declare(g.admin, true, silent)
+	g.declare(g.admin, true, client.Machine{Name: silent.Name, Term: 2, Since: &g.yesterday, Labels: map[string]string{"gpu": "l4"}})
+	refused := &wire.Refused{Site: "ayr", By: "a", Metrics: []string{"jobs"}, From: start}
+	_, err := g.admin.Declare(t.Context(), client.Declaration{Machines: []client.Machine{}, Refused: refused})
+	must(t, err)
+
+	q := client.AvailabilityQuery{Metric: "jobs", From: start, To: g.yesterday, Match: `{site="troon"}`}
+	report, err := g.admin.Availability(t.Context(), q)
+	must(t, err)
+	if len(report.Silent) != 1 || report.Silent[0].Since != start {
+		t.Errorf("the silent machines are %+v, and one has been since %d", report.Silent, start)
+	}
+
+	lost := map[string][]wire.Span{"jobs": {{From: start, To: start + model.Day}}}
+	g.declare(g.admin, true, client.Machine{Name: silent.Name, Term: 1, GivenUp: lost})
+	report, err = g.admin.Availability(t.Context(), q)
+	must(t, err)
+	if report.Total.GivenUp == 0 {
+		t.Errorf("nothing is given up in %+v", report.Total)
+	}
+}

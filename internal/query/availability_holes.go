@@ -21,6 +21,13 @@ func (a *availability) holesRequest(match string, span model.Span) Request {
 	}}
 }
 
+// holesOf lists the holes of some declared machines. Machines that may be undeclared, at any site, cannot change those.
+func (a *availability) holesOf(ctx context.Context, metric string, machines []string, span model.Span) (*wire.Answer, error) {
+	request := a.holesRequest(wire.MatchMachines(machines...), span)
+	request.Metric = metric
+	return a.Answer(tolerating(ctx, copyDoubt), request)
+}
+
 // addGivenUp adds up the time that will stay in holes, given the reports on the sources that have any. Holes are
 // listed later than those were made, and only shrink, so this never exceeds the time in holes.
 func (a *availability) addGivenUp(ctx context.Context, reports []wire.Report) error {
@@ -34,7 +41,7 @@ func (a *availability) addGivenUp(ctx context.Context, reports []wire.Report) er
 		}
 	}
 	for some := range slices.Chunk(slices.Compact(names), listedAtOnce) {
-		answer, err := a.Answer(ctx, a.holesRequest(wire.MatchMachines(some...), a.span()))
+		answer, err := a.holesOf(ctx, a.Metric, some, a.span())
 		if err != nil {
 			return err
 		}

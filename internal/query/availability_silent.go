@@ -191,9 +191,7 @@ func (s *silences) follow(ctx context.Context) error {
 		names := s.pending[at]
 		delete(s.pending, at)
 		for some := range slices.Chunk(names, listedAtOnce) {
-			request := s.holesRequest(wire.MatchMachines(some...), model.Span{From: at, To: at + 1})
-			request.Metric = s.plan.snapshot.MetricName(s.metric)
-			answer, err := s.Answer(ctx, request)
+			answer, err := s.holesOf(ctx, s.plan.snapshot.MetricName(s.metric), some, model.Span{From: at, To: at + 1})
 			if wire.HasCode(err, wire.CodeNoMatch) || wire.HasCode(err, wire.CodeExpired) {
 				continue // the token cannot read those terms, or their time is not kept
 			} else if err != nil {
