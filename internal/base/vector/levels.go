@@ -13,12 +13,15 @@ import (
 func AddRuns(dst []int32, codes []byte, width int, bases []int32, each int32, ahead []byte) {
 	n := len(dst) / len(bases)
 	codes = codes[:len(dst)*width]
-	if blocks(n) == n && n > 0 {
-		runsKernel(&dst[0], unsafe.SliceData(codes), n, width, &bases[0], len(bases), each, unsafe.SliceData(ahead))
-		return
+	taken := blocks(n)
+	if len(bases) > 1 && taken < n { // the kernel cannot pass over the rest of a run
+		taken = 0
 	}
-	for run, base := range bases {
-		for i := run * n; i < (run+1)*n; i++ {
+	if taken > 0 {
+		runsKernel(&dst[0], unsafe.SliceData(codes), taken, width, &bases[0], len(bases), each, unsafe.SliceData(ahead))
+	}
+	for run := 0; run < len(bases) && taken < n; run++ {
+		for i, base := run*n+taken, bases[run]; i < (run+1)*n; i++ {
 			dst[i] += base
 			if width > 0 {
 				dst[i] += int32(Code(codes, width, i)) * each

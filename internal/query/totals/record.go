@@ -16,12 +16,13 @@ import (
 
 const dayHours = 24
 
-// record is the running totals of some lanes in one day. It never changes, so questions read it without a lock.
+// record is the running totals of some lanes in one day. Its totals never change, so questions read it without a lock.
 // A lane's rank is its place among the record's lanes.
 type record struct {
 	lists
 	hours *[dayHours + 1]hour
 	place *place // if it is stored
+	bundling
 }
 
 // newRecord returns a record in the heap, whose hours are yet to be set.
@@ -312,7 +313,7 @@ func (r *record) bytes() int64 {
 	if r.place != nil {
 		own = int(unsafe.Sizeof(*r.place))
 	}
-	return int64(int(unsafe.Sizeof(*r)) + own + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
+	return int64(int(unsafe.Sizeof(*r)) + own + r.bundleBytes() + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
 }
 
 // newCast returns the cast of some lanes, and the lanes whose limits are no whole numbers of units.

@@ -35,31 +35,33 @@ func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span)
 		c.counts[lane] = Count{}
 	}
 	c.ends = c.ends[:0]
-	const ahead = 3 // days that memory is asked for
 	for i, r := range records {
 		if r != nil && (i == 0 || i == len(records)-1) {
 			vector.PrefetchAt(r.hours)
 			vector.PrefetchAt(r.cast)
 			vector.Prefetch(r.pieces)
 		}
-		if r != nil && i < ahead && len(records) > 1 {
-			vector.Prefetch(r.counts)
-		}
+	}
+	if len(records) > 1 {
+		prefetchCounts(records, span)
 	}
 	slots, rows := span.Whole(p.period), model.Span{From: model.Floor(span.From, p.width), To: model.Floor(span.To, p.width)}
 	daySlots := model.Day / p.period
-	for i, r := range records {
+	for i := 0; i < len(records); i++ {
+		r := records[i]
 		if r == nil {
 			continue
-		}
-		if i+ahead < len(records) && records[i+ahead] != nil {
-			vector.Prefetch(records[i+ahead].counts)
 		}
 		if c.of == nil || c.of != r.cast && c.of.lanes != r.lanes {
 			c.flush(p)
 			c.of, c.byRank = r.cast, zeroed(c.byRank, len(r.counts))
 		}
-		day := r.day()
+		day, together := r.day(), bundled(records[i:], span)
+		if together != nil {
+			c.slots, i = c.slots+bundleDays*daySlots, i+bundleDays-1
+			vector.AddRuns(c.byRank, together, 4, []int32{0}, 1, nil)
+			continue
+		}
 		if span.From < day.From && day.To < span.To { // as most days of a long range are
 			c.slots += daySlots
 			vector.AddCounts(c.byRank, r.counts)

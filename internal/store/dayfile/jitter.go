@@ -95,14 +95,10 @@ func (g *Group) Offsets(lane int) ([]int32, error) {
 		return nil, cmp.Or(err, g.malformed())
 	}
 	r, offsets := codec.Reader{B: record.planes}, j.offsets[record.first:][:record.rows]
-	var beyond int32 // negative once an offset is beyond the reach
 	for shift := 0; shift < bits.Len32(reach); shift += 8 {
-		for i, x := range codec.ReadCoded(&r, &j.plane, len(offsets))[:len(offsets)] {
-			offset := offsets[i] | int32(x)<<(shift&31)
-			offsets[i], beyond = offset, beyond|offset|(int32(reach)-offset)
-		}
+		vector.AddRuns(offsets, codec.ReadCoded(&r, &j.plane, len(offsets)), 1, []int32{0}, 1<<shift, nil)
 	}
-	if r.Err() != nil || beyond < 0 {
+	if r.Err() != nil || len(offsets) > 0 && (vector.Peak(offsets, true) < 0 || vector.Peak(offsets, false) > int32(reach)) {
 		return nil, g.malformed()
 	}
 	j.lane = lane
