@@ -118,7 +118,7 @@ const manyStops = 12
 
 // prefetchHours asks memory for the hours of a record, which may be nil, that some stops need.
 func prefetchHours(r *record, stops []stop) {
-	if r == nil {
+	if r == nil || r.hours == nil { // the compiler's own check for nil would read the hours, and wait for them
 		return
 	}
 	if len(stops) >= manyStops {

@@ -209,8 +209,9 @@ func (c *curve) addWide(room *curveRoom, to *vector.Sums, in stint) (size float6
 func (c *curve) askAhead(i, first, end int) (next *record) {
 	second := c.after(c.after(i))
 	vector.PrefetchAt(c.at(c.after(second)))
-	if c.at(second) != nil {
-		vector.Prefetch(c.at(second).hours[first : end+1])
+	r := c.at(second)
+	if r != nil && r.hours != nil { // as in prefetchHours
+		vector.Prefetch(r.hours[first : end+1])
 	}
 	next = c.at(c.after(i))
 	if next != nil {
