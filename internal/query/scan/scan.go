@@ -137,7 +137,6 @@ func (sc *Scanner) runTasks(
 	}
 	var begun atomic.Int64
 	takeTurn := func(w *worker) error {
-		w.series.Terse = s.Inventory.Features >= placement.DatedFeatures
 		for start := time.Now(); ctx.Err() == nil; {
 			i := int(begun.Add(1)) - 1
 			if i >= tasks {
@@ -190,6 +189,7 @@ func (s *scan) account(written int) error {
 }
 
 func (s *scan) run(ctx context.Context, t *task, w *worker) error {
+	w.series.Terse = s.Inventory.Features >= placement.DatedFeatures
 	if t.sheaves != nil {
 		return s.runTotals(ctx, t, w)
 	}

@@ -32,7 +32,7 @@ type adder struct {
 	// doubts has the readings that may lie on either side of an edge.
 	doubts []doubt
 
-	// part is that of the record which is being added, or nil.
+	// part is the part of the record that is being added, or nil for all of it.
 	part    *part
 	sieve   sieve
 	changes changes
