@@ -174,7 +174,9 @@ func (r *router) assign(
 	for _, shard := range shards {
 		var best *candidate
 		var soonest time.Duration
-		for _, c := range v.replicas(&cluster.Shards[shard]) {
+		replicas := v.replicas(&cluster.Shards[shard])
+		bothWarm := homes != nil && !slices.ContainsFunc(replicas[:warmReplicas], func(c replica) bool { return c.candidate == nil || c.handicap > 0 })
+		for i, c := range replicas {
 			if c.candidate == nil {
 				continue
 			}
@@ -182,9 +184,11 @@ func (r *router) assign(
 				c.weighed, c.ahead = true, r.ahead(c.node, whole <= sched.LightCost)
 				c.wait += c.ahead + r.reluctance(c.node, now)
 			}
-			wait := c.wait + c.handicap
+			wait, patience := c.wait+c.handicap, max(min(homeBonus*costs[shard], farCost/2), homePatience)
 			if c.node == homes[shard] {
-				wait -= max(min(homeBonus*costs[shard], farCost/2), homePatience, c.ahead/2) // long queues differ by chance
+				wait -= max(patience, c.ahead/2) // long queues differ by chance
+			} else if bothWarm && i >= warmReplicas { // it has neither the files cached nor the totals of families
+				wait += patience
 			}
 			if best == nil || wait < soonest {
 				best, soonest = c.candidate, wait

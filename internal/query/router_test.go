@@ -63,6 +63,17 @@ func TestALargeQuestionInALargeClusterGoesToTheHomesAndStaysHeavy(t *testing.T) 
 	}
 }
 
+func TestABusyHomePassesItsShardToTheStandIn(t *testing.T) {
+	cluster := &placement.Cluster{Shards: foundedOn(3)}
+	order := cluster.Shards[0].Ordered()
+	r := newRouter(order[2], func(string) bool { return true }, new(gauge.Gauge))
+	r.load(order[0]).heavy = time.Minute
+	chosen, _, _ := r.assign(cluster, []int{0}, map[int]time.Duration{0: 2 * sched.LightCost}, homeFiles, nil)
+	if chosen[0].node != order[1] {
+		t.Errorf("%s is asked, of %v", chosen[0].node, order)
+	}
+}
+
 func TestASmallQuestionAsksFewNodesUnlessOnlyTheHomesHaveItsFiles(t *testing.T) {
 	const rounds = 200
 	for _, c := range []struct {

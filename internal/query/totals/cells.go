@@ -27,7 +27,7 @@ type adder struct {
 	phases  []phaseSets
 	classes []class
 	// cuts has the hours of a record that have one edge, and cutAt their stops.
-	cuts  [dayHours]vector.Cut
+	cuts  [dayHours + 1]vector.Cut
 	cutAt []*stop
 	// doubts has the readings that may lie on either side of an edge.
 	doubts []doubt
@@ -106,6 +106,10 @@ func (a *adder) addSheaf(records, next []*record, parts []*part) {
 		if r == nil || len(stops) < manyStops || a.days[day+1]-a.days[day] < manyStops || !stops[1].inner || stops[1].next != nil {
 			a.prefetchLists(next, stops)
 			next = nil
+		}
+		if day+1 < len(parts) {
+			following, _ := ahead(day + 1)
+			parts[day+1].prefetch(following, a.values)
 		}
 		a.part = parts[day]
 		a.add(a.sifted(r, day), next, a.stopsOf(day))

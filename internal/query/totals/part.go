@@ -200,44 +200,57 @@ func (a *adder) sifted(r *record, day int) *record {
 		end = stops[len(stops)-1].hour + 1
 	}
 	s.sift(r, a.part, first, end)
-	var total sums
-	var pieces, held uint32
-	hourSlots := a.part.lanes * int64(a.hourSlots()) * second
-	for i := range len(stops) + 1 {
+	// Each cut has the pieces since the stop before, and the last those up to the end.
+	cuts, from := a.cuts[:0], uint32(0)
+	for i := range stops {
+		s.place(r, stops[i].hour+1)
+		to := s.place(r, stops[i].hour).pieces
+		cuts, from = append(cuts, vector.Cut{From: from, To: to, Slot: 1<<slotBits - 1}), to
+	}
+	cuts = append(cuts, vector.Cut{From: from, To: s.place(r, end).pieces, Slot: 1<<slotBits - 1})
+	g := r.cutting(s.pieces)
+	g.Sum(cuts)
+
+	var total, unused sums
+	var held uint32
+	hourSlots, unbounded := a.part.lanes*int64(a.hourSlots())*second, r.simplyUnbounded()
+	for i := range cuts {
 		h, until := dayHours, end
 		if i < len(stops) {
 			h, until = stops[i].hour, stops[i].hour
-			s.place(r, h+1)
 		}
-		next := s.place(r, until)
-		s.sumPieces(&total, s.pieces[pieces:next.pieces])
-		for _, own := range s.held[held:next.held] {
-			total.observed += own.value * int64(own.to()-own.from())
+		addFlagged(&total, &unused, &cuts[i], unbounded, 1)
+		for k := cuts[i].From; k < cuts[i].To && !r.simple; k++ {
+			p := s.pieces[k]
+			total.add(&weight{}, &r.classes[r.classOf[p.rank()]][weights[p.kind()].doubt&3], int64(p.to()-p.from()))
 		}
-		total.dark += hourSlots * int64(until-first)
+		for ; held < s.room[until].held; held++ {
+			total.observed += s.held[held].value * int64(s.held[held].to()-s.held[held].from())
+		}
+		total.dark, first = total.dark+hourSlots*int64(until-first), until
+		head := &s.room[h]
+		head.before, head.least, head.width = total, 0, 0
 		if a.values {
-			total.level, s.room[h].least, s.room[h].width = a.part.before(r, h), 0, 0
+			head.before.level = a.part.before(r, h)
 		}
 		if a.values && a.part.whole {
-			s.room[h].least, s.room[h].width = r.hours[h].least, r.hours[h].width
+			head.least, head.width = r.hours[h].least, r.hours[h].width
 		}
-		s.room[h].before, first, pieces, held = total, until, next.pieces, next.held
 	}
 	return &s.record
 }
 
-// sumPieces adds all the slots of some pieces of a cast to a total.
-func (c *cast) sumPieces(total *sums, pieces []piece) {
-	if !c.simple {
-		for _, p := range pieces {
-			w := &weights[p.kind()]
-			total.add(w, &c.classes[c.classOf[p.rank()]][w.doubt&3], int64(p.to()-p.from()))
-		}
+// prefetch asks memory for what [adder.sifted] reads of a record, unless the part is nil.
+func (p *part) prefetch(r *record, values bool) {
+	if p == nil {
 		return
 	}
-	g, all := c.cutting(pieces), [...]vector.Cut{{To: uint32(len(pieces)), Slot: 1<<slotBits - 1}}
-	g.Sum(all[:])
-	addFlagged(total, new(sums), &all[0], c.simplyUnbounded(), 1)
+	vector.Prefetch(r.pieces)
+	for tier := range tiers {
+		if values && p.inTier(tier) != 0 {
+			vector.Prefetch(r.contours[tier].Table)
+		}
+	}
 }
 
 // changes adds up those of branches in some hours of a day. It reuses its memory.
