@@ -303,3 +303,39 @@ func TestAFullDiskLeavesNoPartOfStoredTotals(t *testing.T) {
 	w.settle()
 	w.expectStored(0)
 }
+
+func TestAnUnfitSourceCostsNoDerivingAfterARestart(t *testing.T) {
+	for name, unfit := range map[string]struct {
+		machines []string
+		loaded   int64
+	}{"one": {[]string{"m2"}, 7}, "all": {strings.Fields("m0 m1 m2 m3 m4 m5 m6 m7"), 0}} {
+		t.Run(name, func(t *testing.T) {
+			w := newHoledSlice(t, 1)
+			for _, machine := range unfit.machines {
+				w.save(w.run(machine, 6*1440+1, 6*1440+1, 1.0/3))
+			}
+			w.flushUnsealed()
+			w.settle()
+			derived, _ := w.stats()
+			w.restart()
+			w.settle()
+			w.restart()
+			for range 2 { // the first learns of it
+				w.compare(levelHours(7*24, "avg"))
+			}
+			again, _ := w.stats()
+			if again != derived || w.loaded() != unfit.loaded {
+				t.Errorf("%d days were derived, and %d loaded", again-derived, w.loaded())
+			}
+		})
+	}
+}
+
+func TestTotalsAreStoredWithoutMemoryForThem(t *testing.T) {
+	w := newHoledSlice(t, 1)
+	memory := w.nodes[0].totals.Memory
+	w.nodes[0].totals.Memory = 1
+	w.settle()
+	w.nodes[0].totals.Memory = memory
+	w.expectStored(0)
+}

@@ -95,11 +95,10 @@ func (e *Service) rostersOf(own []*catalog.Slice, declared *inventory.Snapshot) 
 	byMetric := map[uint32][]*totals.Roster{}
 	for _, slice := range own {
 		for _, metric := range slice.Metrics() {
-			sources := slice.Sources(metric)
-			if sources[0].Target != nil {
+			if slice.Sources(metric)[0].Target != nil {
 				continue
 			}
-			roster := e.totals.Roster(&catalog.Selected{Slice: slice, Sources: sources, Whole: true}, declared)
+			roster := e.totals.RosterToStore(slice, metric, declared)
 			if roster != nil {
 				byMetric[metric] = append(byMetric[metric], roster)
 			}

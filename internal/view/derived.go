@@ -48,3 +48,6 @@ func AppendDeclared(b []byte, s *catalog.Source) []byte {
 	}
 	return b
 }
+
+// SealedTo returns the time before which the reader's shard leaves holes on disk.
+func (r *Reader) SealedTo() int64 { return r.store.SealedTo() }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -94,6 +96,24 @@ func (w *world) damage(hosts []*host) {
 		return data
 	})
 	w.log.note("damage %s of %s, unless it is gone: %v", file, h.name, err)
+}
+
+// damageTotals flips bits in some of a stopped node's files of running totals. That is no loss, so it may happen at any start.
+// It leaves the world's own draws alone.
+func (h *host) damageTotals() {
+	random := rand.New(rand.NewPCG(uint64(time.Now().UnixMilli()), 7))
+	for _, path := range h.disk.Files("/") {
+		if !strings.HasPrefix(filepath.Base(path), "totals-") || random.IntN(4) > 0 {
+			continue
+		}
+		h.world.must(h.disk.Damage(path, func(data []byte) []byte {
+			from := random.IntN(len(data)/2 + 1)
+			for at := from; at < min(from+len(data)/4, len(data)); at += 8 {
+				data[at] ^= 1
+			}
+			return data
+		}))
+	}
 }
 
 // upgrade gives some nodes this program's features. Those go on by themselves once all members have them.

@@ -95,6 +95,7 @@ func (h *host) start() {
 	if h.life != nil {
 		return
 	}
+	h.damageTotals()
 	l := &life{log: &h.world.log, process: h.world.network.Start(h.name), ended: make(chan struct{})}
 	h.disk.SetFault(func(op memfs.Op, name string) error {
 		if op == memfs.OpCreate && filepath.Ext(name) == ".part" && h.tripIn.Load() > 0 {

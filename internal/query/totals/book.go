@@ -23,6 +23,7 @@ type book struct {
 	// from being made.
 	missed   atomic.Bool
 	failures atomic.Int32
+	unfitIn  atomic.Int64 // the latest of their midnights
 	// undividedTo is the end of the last stored record whose families have failed a question. It is only a hint.
 	undividedTo atomic.Int64
 	// filled is some days in which all the fit lanes had a record, when they were last read. It is only a hint.
@@ -302,7 +303,7 @@ func (b *book) derive(st *state, m *maker, lanes Lanes, days model.Span, declare
 			if err != nil {
 				return err
 			} else if r == nil {
-				b.roster.exclude(m.unfit)
+				b.roster.exclude(m.unfit, midnight)
 				return errUnserved
 			}
 			b.set(r)
@@ -312,26 +313,6 @@ func (b *book) derive(st *state, m *maker, lanes Lanes, days model.Span, declare
 		neighbour = st.reached[i]
 	}
 	return nil
-}
-
-const mostFailures = 8
-
-// exclude leaves some lanes out of later questions, and after mostFailures all.
-func (r *Roster) exclude(unfit Lanes) {
-	b := r.book
-	if b.failures.Add(1) >= mostFailures {
-		unfit = r.all
-	}
-	b.planned.CompareAndSwap(r, newRoster(b, r.declared, r.revision, r.horizon, Either(unfit, r.unfit)))
-}
-
-// latest returns the roster without the lanes that have been excluded since.
-func (r *Roster) latest() *Roster {
-	planned := r.book.planned.Load()
-	if planned.describes(r.declared, r.horizon) {
-		return planned
-	}
-	return r
 }
 
 func (r *Roster) metric() uint32 { return r.sources[0].ID.Metric() }

@@ -73,6 +73,22 @@ const fewestLanes = 4
 
 // Roster returns the roster of the slice of which some sources are selected, or nil if totals do not serve them.
 func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot) *Roster {
+	return k.roster(selected, declared, func() bool { return k.hasRoom(0) })
+}
+
+// RosterToStore is Roster for a whole slice whose records are to be stored. That must not depend on the keeper's memory, so the
+// roster may have a book that the keeper does not keep.
+func (k *Keeper) RosterToStore(slice *catalog.Slice, metric uint32, declared *inventory.Snapshot) *Roster {
+	sources := slice.Sources(metric)
+	r := k.roster(&catalog.Selected{Slice: slice, Sources: sources, Whole: true}, declared, k.HasSpareRoom)
+	if r == nil && (k.Audit || len(sources) >= fewestLanes) {
+		r = newRoster(&book{keeper: k, latch: newLatch(), closed: true}, sources, declared.Revision, declared.HorizonOf(metric), Lanes{})
+		r.book.planned.Store(r)
+	}
+	return r
+}
+
+func (k *Keeper) roster(selected *catalog.Selected, declared *inventory.Snapshot, mayAddBook func() bool) *Roster {
 	if k.Memory == 0 || !k.Audit && len(selected.Slice.Machines) < fewestLanes {
 		return nil
 	}
@@ -83,7 +99,7 @@ func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot
 	}
 	found, ok := k.books.Load(key)
 	if !ok {
-		if !k.hasRoom(0) {
+		if !mayAddBook() {
 			return nil
 		}
 		b := &book{keeper: k, latch: newLatch()}

@@ -25,10 +25,31 @@ type Settling struct {
 
 // Settle writes the files of some days again, the newest first, unless they have the very records that hold. It tells whether
 // it has written any.
-func (s *Settling) Settle(days model.Span) (wrote bool, _ error) {
+func (s *Settling) Settle(days model.Span) (wrote bool, err error) {
+	var files []model.Span
 	for from := model.Floor(days.To-1, fileDays); from+fileDays > days.From && !days.Empty(); from -= fileDays {
-		own := days.Intersect(model.Span{From: from, To: from + fileDays})
-		old := openShelf(s.Files, from)
+		files = append(files, days.Intersect(model.Span{From: from, To: from + fileDays}))
+		f := openShelf(s.Files, from)
+		for i, r := range s.Rosters {
+			r.heed(f, days.From)
+			s.Rosters[i] = r.latest()
+		}
+	}
+	// A lane that is found unfit for one file must leave those that have been written too.
+	for again := true; again && err == nil; {
+		var wroteNow bool
+		wroteNow, err = s.settleFiles(files)
+		wrote, again = wrote || wroteNow, false
+		for i, r := range s.Rosters {
+			s.Rosters[i], again = r.latest(), again || r.latest().unfit != r.unfit
+		}
+	}
+	return wrote, err
+}
+
+func (s *Settling) settleFiles(files []model.Span) (wrote bool, _ error) {
+	for _, own := range files {
+		old := openShelf(s.Files, own.From)
 		current, err := s.isCurrent(old, own)
 		if err == nil && !current {
 			wrote, err = true, s.write(old, own)
@@ -50,8 +71,10 @@ func (s *Settling) isCurrent(f *shelf, days model.Span) (current bool, err error
 		err = s.Run(func(w *Worker) error {
 			defer w.maker.close()
 			for _, r := range rosters {
-				c := f.catalogueOf(r.name())
-				books += min(len(c.slips), 1)
+				c := f.catalogueOf(r)
+				if f.headingOf(r).name != 0 {
+					books++
+				}
 				proofs, _, err := s.prove(&w.maker, r.latest(), days)
 				if err != nil {
 					return err
@@ -119,7 +142,7 @@ func (s *Settling) write(old *shelf, days model.Span) error {
 				if err != nil {
 					return err
 				}
-				return file.add(r.name(), records, proofs)
+				return file.add(r.latest(), records, proofs)
 			})
 			if err == nil {
 				err = file.flush()
@@ -154,7 +177,7 @@ func (s *Settling) gatherFit(w *Worker, r *Roster, old *shelf, days model.Span) 
 	if err != nil {
 		return nil, nil, err
 	}
-	records, c := make([]*record, len(proofs)), old.catalogueOf(r.name())
+	records, c := make([]*record, len(proofs)), old.catalogueOf(r)
 	for i, own := range old.recordsOf(&c, proofs, limits) {
 		if own.families == s.divide(r, own.lanes, days) {
 			records[i] = own
@@ -177,7 +200,7 @@ func (s *Settling) gatherFit(w *Worker, r *Roster, old *shelf, days model.Span) 
 		if err != nil {
 			return nil, nil, err
 		} else if own == nil {
-			r.exclude(m.unfit)
+			r.exclude(m.unfit, midnight)
 			return nil, nil, errUnserved
 		}
 		made, kept, neighbour = append(made, own), append(kept, proofs[i]), own

@@ -21,7 +21,7 @@ const trustedFor = 20
 type shelf struct {
 	*vfs.Exposed
 	files    *view.Derived
-	headings map[uint64]section
+	headings map[uint64]heading
 	// unchangedAt is a tick by which the file was as it had been opened.
 	unchangedAt atomic.Uint64
 	distrusted  atomic.Bool
@@ -60,12 +60,21 @@ func (f *shelf) distrust() {
 	f.files.Distrust(f.Exposed)
 }
 
-// catalogueOf returns an empty one unless the file, which may be nil, has a book.
-func (f *shelf) catalogueOf(name uint64) catalogue {
-	if f == nil || f.headings[name] == (section{}) {
+// headingOf returns the zero heading unless the file, which may be nil, has a roster's book.
+func (f *shelf) headingOf(r *Roster) heading {
+	if f == nil {
+		return heading{}
+	}
+	return f.headings[r.name()]
+}
+
+// catalogueOf likewise returns an empty catalogue.
+func (f *shelf) catalogueOf(r *Roster) catalogue {
+	x := f.headingOf(r).section
+	if x.size == 0 {
 		return catalogue{}
 	}
-	c, err := readCatalogue(f.Exposed, f.headings[name])
+	c, err := readCatalogue(f.Exposed, x)
 	if err != nil {
 		f.distrust()
 	}
@@ -213,7 +222,10 @@ func (b *book) load(st *state, m *maker, lanes Lanes, days model.Span, q *Questi
 			continue
 		}
 		f := openShelf(m.Derived(), from)
-		c := f.catalogueOf(b.roster.name())
+		if b.roster.heed(f, m.SealedTo()) {
+			return errUnserved
+		}
+		c := f.catalogueOf(b.roster)
 		if len(c.slips) == 0 {
 			continue
 		}

@@ -23,7 +23,7 @@ const meaning = 3
 
 var layout = func() uint64 {
 	order := binary.NativeEndian.Uint64([]byte("LCNTOTAL"))
-	return hashWords(order, meaning, uint64(unsafe.Sizeof(slip{})), uint64(unsafe.Sizeof(hour{})), uint64(unsafe.Sizeof(heldLevel{})))
+	return hashWords(order, meaning, uint64(unsafe.Sizeof(slip{})), uint64(unsafe.Sizeof(heading{})), uint64(unsafe.Sizeof(hour{})), uint64(unsafe.Sizeof(heldLevel{})))
 }()
 
 // A record's lists lie in blocks, which are read and checked apart. The blocks of one kind of a book's days lie together.
@@ -173,8 +173,9 @@ func (f *shelf) recordOf(s *slip, c *cast) *record {
 
 // heading names the catalogue of a book in a file's directory.
 type heading struct {
-	name uint64
-	section
+	name    uint64
+	section // which is empty if the book has no record
+	exclusion
 }
 
 // trailer ends a file.
@@ -199,16 +200,16 @@ func read(file *vfs.Exposed, x section) ([]byte, error) {
 }
 
 // readDirectory returns a file's headings, by their names.
-func readDirectory(file *vfs.Exposed) (map[uint64]section, error) {
+func readDirectory(file *vfs.Exposed) (map[uint64]heading, error) {
 	var end [1]trailer
 	_, err := file.ReadAt(bytesOf(end[:]), int64(max(len(file.Bytes)-sizeOf[trailer](), 0)))
 	if err != nil || end[0].layout != layout {
 		return nil, errUnsound
 	}
 	b, err := read(file, end[0].directory)
-	headings := map[uint64]section{}
+	headings := map[uint64]heading{}
 	for _, h := range valuesIn[heading](b) {
-		headings[h.name] = h.section
+		headings[h.name] = h
 	}
 	return headings, err
 }
@@ -233,8 +234,12 @@ type fileWriter struct {
 }
 
 // add writes the records of a book, each with what it rests on.
-func (w *fileWriter) add(name uint64, records []*record, proofs []proved) error {
+func (w *fileWriter) add(roster *Roster, records []*record, proofs []proved) error {
+	h := heading{name: roster.name(), exclusion: roster.exclusion()}
 	if len(records) == 0 {
+		if !isEmpty(h.unfit) {
+			w.headings = append(w.headings, h)
+		}
 		return nil
 	}
 	c, b := catalogue{slips: make([]slip, len(records))}, w.buffer[:0]
@@ -266,7 +271,8 @@ func (w *fileWriter) add(name uint64, records []*record, proofs []proved) error 
 	}
 	from := len(w.catalogues)
 	w.catalogues = append(append(appendWords(w.catalogues, uint64(len(records))), bytesOf(c.slips)...), c.casts...)
-	w.headings = append(w.headings, heading{name, sectionAt(int64(from), w.catalogues[from:])})
+	h.section = sectionAt(int64(from), w.catalogues[from:])
+	w.headings = append(w.headings, h)
 	w.buffer, w.written = b, w.written+int64(len(b))
 	return nil
 }

@@ -73,6 +73,10 @@ func (w *Worker) Fill(ctx context.Context, shard view.Shard, wish *Wish, declare
 	q := &Question{Grid: model.Grid{Span: wish.Span}, Inventory: declared, fills: wish.asked, loads: !wish.asked}
 	w.state.whole = false
 	err := b.read(ctx, &w.state, &w.maker, shard, &wish.Sheaf, q)
+	latest := wish.Roster.latest()
+	if errors.Is(err, errUnserved) && latest != wish.Roster && count(latest.fit) >= fewestLanes { // some lanes have been left out
+		err = b.read(ctx, &w.state, &w.maker, shard, &Sheaf{latest, latest.fit}, q)
+	}
 	if errors.Is(err, errUnserved) {
 		return nil
 	}
