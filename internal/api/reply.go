@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/gzhttp"
 
 	"github.com/lacuna-archive/lacuna/internal/api/promapi"
+	"github.com/lacuna-archive/lacuna/internal/base/socket"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/usage"
@@ -34,7 +35,7 @@ const (
 func (s *server) handler(path string, m methods) http.Handler {
 	measure := s.metrics.forPath(path)
 	return http.HandlerFunc(func(plain http.ResponseWriter, r *http.Request) {
-		w := &responseWriter{ResponseWriter: plain}
+		w := &responseWriter{ResponseWriter: plain, gatherer: gathererOf(r)}
 		defer func(began time.Time) { measure(w.status, time.Since(began)-w.question.Waited()) }(time.Now())
 		defer w.endQuestion(r.URL.Path)
 		defer s.reportPanic(w, r)
@@ -156,6 +157,7 @@ type responseWriter struct {
 	// replying, if set, is called when the reply begins.
 	replying func()
 	client   clientWatch
+	gatherer *socket.Gatherer // or nil
 	// compressor, if set, is to grow before the reply is compressed. sent counts the reply's bytes until then.
 	compressor *memory.Reservation
 	sent       int
@@ -200,8 +202,36 @@ func (w *responseWriter) Write(b []byte) (written int, err error) {
 		// This fails only on a closed connection, and then so does the write.
 		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout))
 		var n int
-		n, err = w.client.time(w.ResponseWriter.Write, b[written:min(written+writeChunk, len(b))])
+		n, err = w.client.time(w.send, b[written:min(written+writeChunk, len(b))])
 		written += n
 	}
 	return written, err
+}
+
+// send writes a piece of the reply, with few system calls if it is large.
+func (w *responseWriter) send(b []byte) (n int, err error) {
+	if w.gatherer == nil || len(b) <= compressFrom {
+		return w.ResponseWriter.Write(b)
+	}
+	err = w.gatherer.Gather(func() (err error) {
+		n, err = w.ResponseWriter.Write(b)
+		return err
+	})
+	return n, err
+}
+
+type gathererKey struct{}
+
+// WithGatherer returns the context for the requests of a connection that writes through a gatherer.
+func WithGatherer(ctx context.Context, g *socket.Gatherer) context.Context {
+	return context.WithValue(ctx, gathererKey{}, g)
+}
+
+// gathererOf returns nil unless a reply may be gathered. In HTTP/2 a write may wait for the client to read.
+func gathererOf(r *http.Request) *socket.Gatherer {
+	if r.ProtoMajor > 1 || r.TLS == nil {
+		return nil
+	}
+	g, _ := r.Context().Value(gathererKey{}).(*socket.Gatherer)
+	return g
 }

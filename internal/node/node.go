@@ -225,7 +225,7 @@ func (n *Node) assemble() (err error) {
 			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil, Guests: cfg.Guests,
 		}),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return localuser.WithCaller(withDistance(ctx, c), c)
+			return localuser.WithCaller(withDistance(withGathering(ctx, c), c), c)
 		},
 		ConnState:         n.connections.track,
 		ReadHeaderTimeout: 10 * time.Second,

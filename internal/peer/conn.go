@@ -146,6 +146,15 @@ func (c *conn) writeOwn(f outgoing) {
 	}
 }
 
+// flush empties the connection's buffer, ahead of a drain.
+func (c *conn) flush() error {
+	const record = 16 << 10
+	if c.t.cfg.TLS != nil && c.out.Buffered() > record {
+		return c.spill.gather(c.out.Flush)
+	}
+	return c.out.Flush()
+}
+
 // writeLoop alternates between all waiting whole frames and one piece of a large one.
 func (c *conn) writeLoop() error {
 	var (
@@ -154,7 +163,7 @@ func (c *conn) writeLoop() error {
 		offset, freed int
 	)
 	for {
-		if err := cmp.Or(c.out.Flush(), c.spill.drain()); err != nil {
+		if err := cmp.Or(c.flush(), c.spill.drain()); err != nil {
 			return err
 		}
 		c.mu.Lock()

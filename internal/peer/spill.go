@@ -17,6 +17,8 @@ type spillConn struct {
 
 	mu   sync.Mutex
 	rest []byte
+	// gathers leaves all to drain.
+	gathers bool
 }
 
 func newSpillConn(c net.Conn) *spillConn { return &spillConn{Conn: socket.Quiet(c)} }
@@ -41,11 +43,23 @@ func (s *spillConn) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	taken := 0
-	if len(s.rest) == 0 {
+	if len(s.rest) == 0 && !s.gathers {
 		taken = writeAtOnce(s.Conn, b)
 	}
 	s.rest = append(s.rest, b[taken:]...)
 	return len(b), nil
+}
+
+// gather keeps all that a function writes, so that drain sends many records of TLS in one system call.
+func (s *spillConn) gather(write func() error) error {
+	set := func(gathers bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.gathers = gathers
+	}
+	set(true)
+	defer set(false)
+	return write()
 }
 
 func (s *spillConn) pending() bool { return len(s.after(0)) > 0 }

@@ -6,6 +6,7 @@ import "github.com/lacuna-archive/lacuna/internal/base/buffers"
 // each match where the last one ended would wait for that one. So one kernel first finds all phrases, and another codes them.
 // Whatever else there is goes the general way.
 
+//nolint:unused // the assembly reads some
 const (
 	// The kernel takes a phrase of up to so many bytes, which was seen at most so far back and follows at most so many numerals.
 	longestPhrase, farthestPhrase, mostBeforePhrase = 31, 4 << 10, 28
@@ -18,6 +19,8 @@ const (
 )
 
 // matchTables has the codes of the kernel's matches: by their lengths, and by their distances less one.
+//
+//nolint:unused // the assembly reads it
 type matchTables struct {
 	lengths   [longestPhrase + 2]code
 	distances [farthestPhrase]code
