@@ -1,1 +1,106 @@
 # Columns of floats
+
+A point of PromQL has 48 bytes: two bounds, a presence, a count of missing readings and what rounding has lost. Every operator took one point at a time, although nearly all points are certain and complete.
+A point of a rate cost about 39 ns, and one of a level under `max` 46 ns, of which decoding was 2. [The earlier work](expressions-on-replicas.md#not-built-columns-of-floats) had guessed that columns would save under a sixth. That was wrong
+for kinds of expression that it had not profiled: the panels that were held out were no faster than the peer.
+
+## Method
+
+`lacuna bench peers --exporters --machines 120`: three nodes, the peer and the client on four cores. The host had a load of 45 to 105 on 32 cores, and no counters of cycles.
+For each change, the old and the new build ran side by side on copies of the data, were asked each panel in turn, and had their answers compared byte for byte. One panel's time differs by up to a third between askings.
+
+The held-out panels were run only to report. To mend kinds and not panels, I wrote 16 more, of operators that the tuned set lacks: `and`, `bool`, `round` and other functions, `offset`, `label_replace`, `deriv`, `delta`, deviations,
+and a top-k of a difference or a quotient. At the start they were 0.94 times as fast as the peer, like the held-out set. Below they are "the other kinds".
+
+## The roofline
+
+| for | the least | from |
+|---|---|---|
+| a sample | 2.3 ns | 1.8 to decode it, and 0.5 to find its digits |
+| an operator on a point | 1 to 4.5 ns | one lane of its vector loop, which also finds what rounding has lost |
+| a target | about 6 µs | finding its band, and checking and copying its bytes. A short range pays for the series' whole day |
+| a question | 1.1 ms, against 0.56 in the peer | one series for an hour: 31% kernel, 21% waking and parking goroutines, about 10% allocation, 5% planning |
+
+So a rate with one operator and an aggregation could cost 5 to 10 ns a point. A panel of under about 100,000 points is ruled by the last two rows.
+
+## The design
+
+**A usual point is its value.** `bounds.Column` has one float for each step. A point that is absent, uncertain, incomplete, not finite or −0 is a NaN there, whose payload is its place in a short list of whole points.
+Two more lists have the least and the most that each value may stand for. They are written only once something has been rounded.
+
+**A quick way may refuse any step.** A vector loop gives the results of which it is sure, and a bit for each other step. Those go through the function for single points, which is the only place that knows about holes.
+So no rule about bounds is written twice, and the tests need only show that the two ways agree.
+
+**An aggregation takes whole columns.** `bounds.Halves` keeps counts, exact sums, extremes or sheets of values for all steps together, and a sparse list of halves for the odd steps.
+Its bytes for the asked node are the same columns. On a replica, a leaf hands its column to the operators directly, where it used to write rows and read them back.
+
+| option | verdict |
+|---|---|
+| two columns of bounds for every series | Not built. It doubles the work for points that have no doubt, and presence and missing counts still need a place. |
+| a second evaluator for complete data | Not built. With 1% of the machines dead, hardly a group is complete. |
+| tracking what is lost only below a comparison or a subtraction | Not built. It would change answers, and in a vector the loss is a few instructions. |
+
+The shortcuts for single points in place, and the halves for a single step, were deleted.
+
+## Each change
+
+Processor time in ms for 24 hours of all sites, against the build before all this work.
+
+| commit | change | panel | before | after |
+|---|---|---|---|---|
+| 8d7761ad | columns through windows, arithmetic and aggregation; each step's time is made into text once; quick text for small fractions | a rate times 8 in a sum | 92 | 37 |
+| | | `max` of a gauge | 152 | 74 |
+| | | a quantile of a gauge | 298 | 116 |
+| | | `stddev` | 612 | 153 |
+| | | a count of counts | 830 | 292 |
+| | | a join of rates | 615 | 282 |
+| 0d39640b | comparisons, functions, set operators and the bars of a top-k on columns | a count of a filter | 132 | 52 |
+| | | `round` | 147 | 34 |
+| | | `and` | 79 | 28 |
+| | | a top-k of a gauge | 44 | 24 |
+| | | a join of rates | 495 | 178 |
+| 22b474bb | native folds of close buckets decode once and slide; names of series stay between tasks | `avg_over_time` | 230 | 121 |
+| | | `min_over_time` | 38 | 14 |
+
+As geometric means over that range, with processor time in brackets, the three commits were so many times as fast as the start:
+
+| | 8d7761ad | 0d39640b | 22b474bb |
+|---|---|---|---|
+| the tuned panels | 1.22 (1.31) | 1.32 (1.42) | not measured apart |
+| the other kinds | 1.32 (1.36) | 1.70 (1.93) | 1.93 (2.14) |
+
+Rules did not gain: 1.02. An instant has one step, so a column of it is no shorter than a point.
+
+`stddev` and `stdvar` now add their squares in fixed point, so that the order of the series does not matter. Their last digit or two can differ from before. Every other answer had the same bytes.
+
+## What gained nothing
+
+- **Waking the idle cores at once** for questions about targets gained 2 to 5%, and a short first turn lost 1 to 4%. The first was kept. On this host no core is ever idle, so a woken thread stays on its waker's core. A quiet host may judge otherwise.
+- **A tight first pass over a rate's windows,** with divisors kept between series and the rare cases in a second pass: 1.00 times on seven panels of rates, though the profile had given that loop up to 12%. It was not committed.
+- **Skipping the search for a series' extremes when its falls add up to 0** would have been wrong, since falls can cancel.
+
+## Beside the peer
+
+RESULTS
+
+## What stands in the way
+
+| what | measured | what would remove it |
+|---|---|---|
+| the fixed cost of a question | An hour of one site takes 3.4 ms on average, and a question about one series 1.1. The peer answers half of the light panels in under 2 ms. | no barrier and no second node, which the promise of exact answers needs |
+| opening each target | A rule for a metric that no target has takes 2.7 ms against 0.6, since each target's band is read to show that. | an index of metrics for each shard, which is a new format |
+| no hot spot in light panels | Over all panels of an hour, system calls have 12% of the time, copying 5%, and no other function over 1.5%. Making points is 41%. | many small changes |
+| decoding | 24% of heavy panels of rates. Turning the floats back into digits is another 8%. | a decoder that gives the digits |
+| the result | It still has whole points. Reading, counting and splitting them is about 7% of panels with many series. | columns up to the encoder |
+| look-ups | 2 to 3 ms against 1. A quarter is sifting bands, and the rest is the fixed cost. | as in the first row |
+
+**There is still more than one way to evaluate a window.** The sweep takes windows without doubts, and the caller those with. Streams have gists, and native questions their folds.
+The asked node can still evaluate all operators by itself, which an upgrade needs. It now does so with the same columns. `query/expr` grew by about 1,750 lines, so the aim of breaking even was missed again.
+
+NOWIDE
+
+## Checks
+
+- `TestAnOperatorOnColumnsGivesWhatItDoesOnEachPoint`, `TestAQuickFunctionGivesWhatItsWayForSinglePointsDoes` and `TestHalvesGiveWhatTheirPointsDoOneByOne` compare the quick ways with those for single points.
+- The comparisons with Prometheus's engine passed with `LACUNA_EXPRESSIONS=3000` and `-untidy-seeds 20`, with and without holes, and so did the tests that late scrapes only narrow an answer.
+- 6,500 drawn expressions on a fleet with holes gave the same bytes as 4fd1e827, but for the last digits of deviations. Bounds were not compared with 448d370c again.

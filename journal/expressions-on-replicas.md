@@ -67,7 +67,7 @@ Comparisons still need what rounding has lost, to see ties, so losses are droppe
 ## Not built: columns of floats
 
 A point has 48 bytes. I expected that to be the main cost, but it was the copies: four closures passed each point by value. In place, in a batch that fits the cache, filters, joins and halves together take about a sixth of a heavy panel.
-Columns could save part of that, and none of the rest.
+Columns could save part of that, and none of the rest. [They were built later](columns-of-floats.md), and saved more.
 
 ## Checks
 

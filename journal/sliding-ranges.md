@@ -51,4 +51,7 @@ It also fails without both the slices and the corrections, but not without the s
 The seeded world keeps steps too, and holds them against the truth, but does not compare them with a fresh answer.
 
 Putting ranges together showed two places where a step had depended on the range around it: [the first slot after a void](bugs/first-slot-depends-on-the-range.md), and a lookback that took its limits from all the terms in the range.
-Two faults were the cache's own: [a kept count of missing scrapes](bugs/kept-count-of-missing-scrapes.md), and [two states in one range](bugs/kept-steps-and-new-ones-showed-two-states.md). The second has added a round trip since the gains above were measured.
+Two faults were the cache's own: [a kept count of missing scrapes](bugs/kept-count-of-missing-scrapes.md), and [two states in one range](bugs/kept-steps-and-new-ones-showed-two-states.md). The fix of the second added a third round trip.
+
+The usual refresh is back to two. It evaluates the steps that are probably new first, and then takes one voucher. If that agrees with the kept voucher about the kept steps, their facts were the same all the while, so the range shows one state.
+If it does not, the new steps are thrown away, and the range goes the long way. The sliding test fails without that comparison.

@@ -231,7 +231,7 @@ func TestSeriesAreReservedBeforeTheyAreRead(t *testing.T) {
 		if s.Reset(""); memory.held != 0 {
 			t.Errorf("%d bytes stay reserved", memory.held)
 		}
-		if err := reader.AddMetrics(metrics, 0, reader.Span(), memory); err != nil || !maps.Equal(metrics, map[string]bool{"x": true}) {
+		if err := reader.AddMetrics(metrics, func(string) bool { return true }, 0, reader.Span(), memory); err != nil || !maps.Equal(metrics, map[string]bool{"x": true}) {
 			t.Errorf("the metrics are %v: %v", metrics, err)
 		}
 		must(t, r.Flush())

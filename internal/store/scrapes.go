@@ -173,13 +173,13 @@ func (r *Reader) closeScrapes() {
 	}
 }
 
-// AddMetrics adds to a set those of which source i has a sample in a span. It reads no values, and passes over the
+// AddMetrics adds to a set the wanted metrics of which source i has a sample in a span. It reads no values, and passes over the
 // metrics that the set has.
-func (r *Reader) AddMetrics(metrics map[string]bool, i int, span model.Span, memory series.Memory) error {
+func (r *Reader) AddMetrics(metrics map[string]bool, wants func(metric string) bool, i int, span model.Span, memory series.Memory) error {
 	for span = span.Intersect(r.span); !span.Empty(); {
 		found, until, err := r.openScrapes(i, span, memory)
 		if found {
-			err = r.shard.note(r.scrapes.AddMetrics(metrics))
+			err = r.shard.note(r.scrapes.AddMetrics(metrics, wants))
 		}
 		if err != nil {
 			return err

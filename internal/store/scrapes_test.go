@@ -87,10 +87,13 @@ func (r *replica) verifyScrapes(rng *rand.Rand, reader *store.Reader, i int, fac
 		}
 		times, lanes := want.lanes()
 		gotMetrics, wantMetrics := map[string]bool{}, map[string]bool{}
+		wantsMetric := func(name string) bool { return i%2 == 0 || name != metric }
 		for name := range lanes {
-			wantMetrics[name.Metric()] = true
+			if wantsMetric(name.Metric()) {
+				wantMetrics[name.Metric()] = true
+			}
 		}
-		if !r.refused(reader.AddMetrics(gotMetrics, i, span, nil)) && !maps.Equal(gotMetrics, wantMetrics) {
+		if !r.refused(reader.AddMetrics(gotMetrics, wantsMetric, i, span, nil)) && !maps.Equal(gotMetrics, wantMetrics) {
 			r.t.Fatalf("source %d has the metrics %v, want %v", i, gotMetrics, wantMetrics)
 		}
 		wanted := func(name scrape.Series) bool { return name.Metric() == metric && len(name)%5 != i%7 }

@@ -52,10 +52,10 @@ func (r *Reader) Levels(s *Samples, i int, classes []int32, span model.Span, per
 	return r.store.Levels(s, i, classes, span, period, hold, to)
 }
 
-// AddMetrics adds to a set those of which target i has a sample in a span. It reads no values, and passes over the
+// AddMetrics adds to a set the wanted metrics of which target i has a sample in a span. It reads no values, and passes over the
 // metrics that the set has.
-func (r *Reader) AddMetrics(metrics map[string]bool, i int, span model.Span, memory series.Memory) error {
-	return r.store.AddMetrics(metrics, i, span, memory)
+func (r *Reader) AddMetrics(metrics map[string]bool, wants func(metric string) bool, i int, span model.Span, memory series.Memory) error {
+	return r.store.AddMetrics(metrics, wants, i, span, memory)
 }
 
 // BareRuns is Runs without scrapes: the readings of a target are just their digests, and cost what any others do.

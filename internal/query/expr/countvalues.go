@@ -47,31 +47,37 @@ func (c *compiler) labelledByValue(e *parser.Call, s scope) node {
 func (e *evaluation) appendByValue(all vector, s Series, label string) (vector, error) {
 	const unknown = ""
 	rows, steps := map[string]int{}, len(s.Points)
-	for step, p := range s.Points {
+	var digits []byte
+	for step := range s.Points {
+		p := s.Points[step]
 		if p.Presence == bounds.Absent {
 			continue
 		}
-		text := unknown
+		digits = digits[:0]
 		// The last digits of a rounded figure may still change while it lacks a reading.
 		if !s.isUnseen() && (p.Known() || p.Overflowed() && p.Missing == 0) && (p.Missing == 0 || !p.HasLost()) {
-			text = strconv.FormatFloat(p.Value(), 'f', -1, 64)
+			digits = strconv.AppendFloat(digits, p.Value(), 'f', -1, 64)
 		} else {
 			p.Presence = bounds.Possible
 		}
-		row, found := rows[text]
+		row, found := rows[string(digits)]
 		if !found {
 			err := e.reserve(len(all), 1, steps)
 			if err != nil {
 				return nil, err
 			}
-			own := Series{Labels: labels.NewBuilder(s.Labels).Set(label, text).Labels(), Points: make([]bounds.Point, steps)}
+			text := string(digits)
+			own := Series{Labels: labels.NewBuilder(s.Labels).Set(label, text).Labels()}
 			if text == unknown {
-				own.unseen = opening(s.open().Or(points.Only(label)), make([]float64, steps))
+				own.Points, own.unseen = newPoints(steps), opening(s.open().Or(points.Only(label)), make([]float64, steps))
+			} else {
+				own.column = e.newColumn(steps)
+				own.column.SetAbsent()
 			}
 			row, rows[text], all = len(all), len(all), append(all, own)
 		}
-		all[row].Points[step] = p
-		if text == unknown {
+		all[row].put(step, p)
+		if all[row].isUnseen() {
 			all[row].unseen.most[step] = s.most(step)
 		}
 	}

@@ -2,6 +2,7 @@ package points
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/prometheus/promql"
 
@@ -24,17 +25,19 @@ type Subquery struct {
 	swept   bounds.Column
 	caller  *bounds.Caller
 	times   []int64
+	samples []*bounds.Point // at those times
 	holes   []model.Hole
 }
 
-// Apply returns the function of each window of a series, whose points are a step apart.
+// Apply returns the function of each window of a series, whose points are a step apart. All its series must have the same instants.
 func (s *Subquery) Apply(ctx context.Context, points []bounds.Point, first, step int64) ([]bounds.Point, error) {
-	s.times, s.holes = s.times[:0], s.holes[:0]
+	wasWhole := len(s.times) == len(points)
+	s.times, s.samples, s.holes = slices.Grow(s.times[:0], len(points)), slices.Grow(s.samples[:0], len(points)), s.holes[:0]
 	for i := range points {
 		switch p, t := &points[i], first+int64(i)*step; {
 		case p.Presence == bounds.Absent:
 		case isSample(p) && p.Missing == 0:
-			s.times = append(s.times, t)
+			s.times, s.samples = append(s.times, t), append(s.samples, p)
 		default:
 			s.holes = append(s.holes, model.Hole{From: t, To: t + 1})
 		}
@@ -42,8 +45,10 @@ func (s *Subquery) Apply(ctx context.Context, points []bounds.Point, first, step
 	results := make([]bounds.Point, s.Grid.Buckets)
 	s.swept.Reset(len(results))
 	s.sweep.Parameter = s.Parameter
-	s.sweep.SetTimes(s.Function, &s.Grid, 0, len(results), s.times, s.holes)
-	left := s.sweep.ApplyToPoints(func(i int) *bounds.Point { return &points[(s.times[i]-first)/step] }, &s.swept)
+	if !wasWhole || len(s.times) < len(points) {
+		s.sweep.SetTimes(s.Function, &s.Grid, 0, len(results), s.times, s.holes)
+	}
+	left := s.sweep.ApplyToPoints(func(i int) *bounds.Point { return s.samples[i] }, &s.swept)
 	s.swept.Spread(results)
 	if len(left) == 0 {
 		return results, ctx.Err()
@@ -72,7 +77,7 @@ func isSample(p *bounds.Point) bool { return p.Presence == bounds.Certain && p.K
 // fromPoints sets the history to the points of a subquery, which are a step apart.
 func (h *History) fromPoints(points []bounds.Point, first, step int64) {
 	h.Reset()
-	h.first, h.step = first, step
+	h.first, h.step, h.Samples = first, step, slices.Grow(h.Samples, len(points))
 	for i, p := range points {
 		if p.HasLost() {
 			h.points = points

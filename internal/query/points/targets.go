@@ -138,7 +138,7 @@ func (w *Worker) addTarget(chain []int, candidates func(catalog.Profile) catalog
 			continue
 		}
 		open = append(open, i)
-		if err := w.Reader.AddMetrics(stored, i, w.spanOf(i), w.memory); err != nil {
+		if err := w.Reader.AddMetrics(stored, w.Metrics.Pass, i, w.spanOf(i), w.memory); err != nil {
 			return err
 		}
 	}

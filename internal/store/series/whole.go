@@ -49,11 +49,11 @@ const usualMetrics = 4096
 
 var errFound = errors.New("a sample is found")
 
-// AddMetrics adds the metrics of which the scrapes have a sample. Of files, it reads neither series nor values.
-func (w *Scrapes) AddMetrics(metrics map[string]bool) error {
+// AddMetrics adds the wanted metrics of which the scrapes have a sample. Of files, it reads neither series nor values.
+func (w *Scrapes) AddMetrics(metrics map[string]bool, wants func(metric string) bool) error {
 	s, t := &w.samples, &w.samples.own
 	add := func(metric string) {
-		if !metrics[metric] && s.refusal == nil {
+		if !metrics[metric] && s.refusal == nil && wants(metric) {
 			metrics[strings.Clone(metric)] = true
 			if s.Memory != nil && len(metrics) > usualMetrics {
 				s.refusal = s.Memory.TryGrow(int64(numberBytes + len(metric)))
@@ -76,7 +76,7 @@ func (w *Scrapes) AddMetrics(metrics map[string]bool) error {
 		p := &t.pieces[i]
 		for m := 0; p.cursor != nil && m < p.cursor.metrics && s.refusal == nil; m++ {
 			metric, sound := bytes.CutSuffix(p.cursor.prefix(m), []byte(prefixEnd))
-			if !sound || metrics[string(metric)] {
+			if !sound || metrics[string(metric)] || !wants(string(metric)) {
 				continue
 			}
 			err := p.cursor.turnTo(string(metric) + prefixEnd)

@@ -47,8 +47,11 @@ func (c *Column) Reset(steps int) {
 	odd := c.odd[:0]
 	*c = ColumnIn(buffers.Sized(c.values, ColumnFloats*steps))
 	c.odd = odd
-	vector.Fill(c.values, absent)
+	c.SetAbsent()
 }
+
+// SetAbsent makes all points of a new column absent.
+func (c *Column) SetAbsent() { vector.Fill(c.values, absent) }
 
 // Len returns the number of its steps.
 func (c *Column) Len() int { return len(c.values) }

@@ -151,11 +151,12 @@ func (s *Sweep) Apply(values []float64, points *Column, tallies *Tallies) (left 
 
 // ApplyToPoints is Apply for the exact points of a subquery, one at each time. They may have lost something.
 func (s *Sweep) ApplyToPoints(at func(i int) *Point, points *Column) (left []int32) {
-	values, least, most, lost := s.columns[0][:0], s.columns[1][:0], s.columns[2][:0], false
-	for i := range s.times {
+	n := len(s.times)
+	values, least, most, lost := buffers.Sized(s.columns[0], n), buffers.Sized(s.columns[1], n), buffers.Sized(s.columns[2], n), false
+	for i := range n {
 		p := at(i)
-		lower, upper := p.widestBounds()
-		values, least, most, lost = append(values, p.Lower), append(least, lower), append(most, upper), lost || p.lost
+		least[i], most[i] = p.widestBounds()
+		values[i], lost = p.Lower, lost || p.lost
 	}
 	s.columns = [...][]float64{values, least, most}
 	rises := s.function.slide != nil && s.function.carry != nil // with each of its samples, so it can take each column by itself
@@ -175,7 +176,11 @@ func (s *Sweep) ApplyToPoints(at func(i int) *Point, points *Column) (left []int
 	}
 	for _, c := range s.cuts {
 		step := int(c.step)
-		points.Put(step, new(points.At(step).between(s.widest[0].At(step).widest().Lower, s.widest[1].At(step).widest().Upper)))
+		v, lower, upper := points.values[step], s.widest[0].figures(step, 1), s.widest[1].figures(step, 1)
+		isUsual := points.IsUsual(step) && s.widest[0].IsUsual(step) && s.widest[1].IsUsual(step)
+		if !isUsual || !points.putUsual(step, v, min(v, lower.Least[0]), max(v, upper.Most[0])) {
+			points.Put(step, new(points.At(step).between(s.widest[0].At(step).widest().Lower, s.widest[1].At(step).widest().Upper)))
+		}
 	}
 	slices.Sort(s.left)
 	return slices.Compact(s.left)
