@@ -73,15 +73,25 @@ Rules did not gain: 1.02. An instant has one step, so a column of it is no short
 
 `stddev` and `stdvar` now add their squares in fixed point, so that the order of the series does not matter. Their last digit or two can differ from before. Every other answer had the same bytes.
 
+## Every function, on one series for each machine
+
+A first report showed that the held-out panels had gained far less than my other kinds. So I asked 94 more panels, made mechanically from the manual's table of functions, mostly of one series for each machine.
+They were 0.72 times as fast as the peer: 0.52 for an hour of a site, and 0.95 for a day of all sites. With so few series, the costs of a question and of a target are nearly all there is. My 16 panels had more series than is usual.
+
+| kind | times as fast as the peer | cause | change |
+|---|---|---|---|
+| a pattern for the metric's name | 0.22 | each target's metrics were all opened before the pattern was tried | it is tried first: 4.0 times as fast |
+| subqueries | 0.3 to 1.1 | the inner points are spread out, and a rounded one slides three times | cuts are kept between series: 5 to 10% less processor time |
+| `count_values` | 0.42 | whole points for each value | columns: 1.1 times |
+| `sin`, `^`, and `exp` of large figures | 0.25 to 0.29 | about 1 µs a point to prove the last digits | none |
+| deviations and slopes of a subquery of rates | 0.26 to 0.41 | rounded points leave the sweep | none |
+| `timestamp` | 0.39 | two leaves and a join on the asked node | none |
+
 ## What gained nothing
 
 - **Waking the idle cores at once** for questions about targets gained 2 to 5%, and a short first turn lost 1 to 4%. The first was kept. On this host no core is ever idle, so a woken thread stays on its waker's core. A quiet host may judge otherwise.
 - **A tight first pass over a rate's windows,** with divisors kept between series and the rare cases in a second pass: 1.00 times on seven panels of rates, though the profile had given that loop up to 12%. It was not committed.
 - **Skipping the search for a series' extremes when its falls add up to 0** would have been wrong, since falls can cancel.
-
-## Beside the peer
-
-RESULTS
 
 ## What stands in the way
 
@@ -97,7 +107,8 @@ RESULTS
 **There is still more than one way to evaluate a window.** The sweep takes windows without doubts, and the caller those with. Streams have gists, and native questions their folds.
 The asked node can still evaluate all operators by itself, which an upgrade needs. It now does so with the same columns. `query/expr` grew by about 1,750 lines, so the aim of breaking even was missed again.
 
-NOWIDE
+**Without AVX-512,** arithmetic takes one point at a time. With those instructions switched off in both builds, a day of all sites was 1.22 times as fast as before on the tuned panels, and 1.55 times on the other kinds.
+At first some panels of rates were a fifth slower there, so their division has a plain loop too.
 
 ## Checks
 

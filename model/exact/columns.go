@@ -30,6 +30,9 @@ const (
 func (op Operation) Each(result, a, b Figures, left []byte) (rounded bool) {
 	n := len(result.Values)
 	left = left[:(n+7)/8]
+	if !hasWideVectors && op == DividingWholes {
+		return divideWholes(result, a.Values, b.Values, left)
+	}
 	if !hasWideVectors || n == 0 {
 		for i := range left {
 			left[i] = byte(1<<min(n-8*i, 8) - 1)
@@ -42,6 +45,25 @@ func (op Operation) Each(result, a, b Figures, left []byte) (rounded bool) {
 	}
 	call.set(result, a, b, left)
 	return operationKernel(&call)
+}
+
+// divideWholes is [Operation.Each] for [DividingWholes], without vectors.
+func divideWholes(result Figures, numerators, divisors []float64, left []byte) (rounded bool) {
+	clear(left)
+	var sides Side
+	for i, n := range numerators[:len(result.Values)] {
+		d := divisors[i]
+		if n+d != n+d {
+			left[i/8] |= 1 << (i % 8)
+			continue
+		}
+		v, side := WholeQuotient(int64(n), int64(d))
+		word := math.Float64bits(v)
+		up := 1 - word>>63<<1 // the step to the next float
+		result.Values[i], sides = v, sides|side
+		result.Least[i], result.Most[i] = math.Float64frombits(word-up*uint64(side&Below)), math.Float64frombits(word+up*uint64(side/Above))
+	}
+	return sides != 0
 }
 
 // Orders says whether a figure passes if it is less than another, equal to it, or greater.

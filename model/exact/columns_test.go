@@ -29,9 +29,12 @@ func drawFigure(random *rand.Rand, kind int) float64 {
 func TestOperationsOnColumnsGiveWhatTheyDoOnEachFigure(t *testing.T) {
 	random, steps := rand.New(rand.NewPCG(1, 2)), 61
 	singles := []func(a, b float64) (float64, Side){Plus, func(a, b float64) (float64, Side) { return Plus(a, -b) }, Product, Quotient, Quotient}
+	had := hasWideVectors
+	defer func() { hasWideVectors = had }()
 	for op, single := range singles {
 		taken := 0
 		for round := range 3600 {
+			hasWideVectors = had && (Operation(op) != DividingWholes || round < 1800)
 			a, b, left := make([]float64, steps), make([]float64, steps), make([]byte, 8)
 			for i := range a {
 				a[i], b[i] = drawFigure(random, round%6), drawFigure(random, round/6%6)
@@ -52,7 +55,7 @@ func TestOperationsOnColumnsGiveWhatTheyDoOnEachFigure(t *testing.T) {
 				}
 			}
 		}
-		if hasWideVectors && taken < 3600*steps*9/10 {
+		if (had || Operation(op) == DividingWholes) && taken < 3600*steps*9/10 {
 			t.Errorf("operation %d took only %d figures", op, taken)
 		}
 	}
