@@ -121,4 +121,6 @@ Eighteen safeguards were left out in turn, such as each note, each kind of forge
 | 90 days, peak | 131 | 25 | 49 million slots, in about seven passes of eight bytes each. One fused pass of 32-bit numbers would need a fifth of that |
 | by labels | 19 to 51 | 3.7 | Tiles, as before. It is now a third of the mix |
 
+[Later work](wide-questions.md) took on the first three.
+
 No way of scanning could be deleted. Each still serves sealed time, unrounded floats, sources without a hold, and slices whose records are not there yet.
