@@ -45,9 +45,9 @@ The second build also has other work of those hours. Its totals lie in mapped fi
 [An earlier try](answer-cost.md#what-did-not-pay) had dropped the last of these, for a gain of a tenth. Between real machines those system calls are 3.3% of a node.
 
 **Floats without a table.** A float's fraction times 10⁸ splits exactly into a whole number and a rest, with two fused products. The rest times a small power of ten does so again. So the shortest text needs no 64-bit product, which AVX2 lacks.
-The kernel takes 0 and all from 0.5 to 2²⁶, and was compared with `strconv` on 12 million floats.
+The kernel takes 0 and all from 0.5 to 2²⁶, and lists were compared with `strconv` on 12 million floats, within that range and outside it.
 
-**Phrases.** The old compressor began each search where the last match ended, and so waited for about 40 cycles of loads each time. The places of all phrases follow from the bytes alone. Whatever the kernel does not know goes the old way, which other processors also take.
+**Phrases.** The old compressor began each search where the last match ended, and so waited for a chain of loads each time. The places of all phrases follow from the bytes alone. Whatever the kernel does not know goes the old way, which other processors also take.
 
 ## What failed, and wrong guesses
 
@@ -96,7 +96,7 @@ Four turns at 400 questions took 14.7, 14.8, 14.5 and 13.1 ms at 448d370c, and 1
 | holes, for irregular buckets and for reports | 10 |
 | rounding cells | 3 |
 
-**Totals cannot give `over=avg` the same bytes.** Each source's mean is rounded by itself, and those are added exactly. The roundings of 100 sources move the sum by a few hundredths of its last place, so some cells in a hundred would differ.
+**Totals cannot give `over=avg` the same bytes.** Each source's mean is rounded by itself, and those are added exactly. By estimate, the roundings of 100 sources move the sum by a few hundredths of its last place, so some cells in a hundred would differ.
 Their bound is as wide as that place, so no test can tell which. And the sixth of the sources that have a hole in an hour need their own sums at both edges. Nearly every tile has one, and is decoded for all 64 lanes or for none.
 
 | idea | computed gain |
