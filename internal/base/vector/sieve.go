@@ -12,7 +12,7 @@ type Sieve struct {
 	passed []uint32
 }
 
-// Sift appends those of some pieces whose rank is in a set. It is quickest if their list has room for another block.
+// Sift appends each of some pieces whose rank is in a set. It is quickest if their list has room for another block.
 func Sift[P ~uint32](s *Sieve, dst, pieces []P, ranks *[4]uint64) []P {
 	n, kept := len(pieces), 0
 	s.passed, dst = slices.Grow(s.passed[:0], n/Block+1)[:n/Block+1], slices.Grow(dst, n+Block)

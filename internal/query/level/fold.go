@@ -59,9 +59,13 @@ type shareLanes struct {
 
 func (w *Worker) gatherLanes(batch []pick) {
 	w.lanes = w.lanes[:0]
+	unseen := 0 // and all later shares
 	for _, p := range batch {
 		column := p.source - batch[0].source
 		own, i := shareLanes{share: p.share, column: column - column%tile.Lanes}, len(w.lanes)-1
+		if p.share >= unseen {
+			i, unseen = -1, p.share+1
+		}
 		for i >= 0 && w.lanes[i].column == own.column && w.lanes[i].share != own.share {
 			i--
 		}

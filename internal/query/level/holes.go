@@ -26,9 +26,12 @@ type class struct {
 func (w *Worker) classify(picks []pick, across model.Across) []pick {
 	var of [tile.MaxColumns]uint8
 	classes, k := w.classes[:0], 0
+	unseen := 0 // and all later shares
 	for i, p := range picks {
 		limits := w.Sources[p.source].limitsIn(across)
-		if k == len(classes) || classes[k].share != p.share || classes[k].limits != limits {
+		if p.share >= unseen {
+			k, unseen = len(classes), p.share+1
+		} else if classes[k].share != p.share || classes[k].limits != limits {
 			for k = 0; k < len(classes) && (classes[k].share != p.share || classes[k].limits != limits); {
 				k++
 			}

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -204,7 +206,10 @@ func (t *Text) appendPiece(b []byte, piece int) []byte {
 	}
 	var err error
 	item, end := t.cuts[piece], t.cuts[piece+1]
-	for ; item < min(end, t.seriesItems) && err == nil; item++ {
+	for first := item; item < min(end, t.seriesItems) && err == nil; item++ {
+		if (item-first)%seriesTogether == 0 && t.seriesItems == len(a.Groups) {
+			a.prefetchSeries(a.Groups[item:min(item+seriesTogether, end, t.seriesItems)])
+		}
 		b, err = t.appendSeries(b, s, item)
 	}
 	appendReports := a.appendJSONReports
@@ -273,6 +278,25 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 		b = append(b, '}')
 	}
 	return b, nil
+}
+
+// seriesTogether is how many series memory is asked for at once.
+const seriesTogether = 32
+
+// prefetchSeries asks memory for the machines of some groups, and for the beginnings of their names and cells.
+func (a *Answer) prefetchSeries(groups []subanswer.Group) {
+	if a.Label != nil || len(groups) < seriesTogether/2 {
+		return
+	}
+	var machines [seriesTogether]*catalog.Machine
+	for i := range groups {
+		machines[i] = a.Machines.MachineByID(groups[i].Machine)
+		vector.PrefetchAt(machines[i])
+		vector.Prefetch(groups[i].Data[:min(len(groups[i].Data), 128)])
+	}
+	for _, m := range machines[:len(groups)] {
+		vector.PrefetchAt(unsafe.StringData(m.Name))
+	}
 }
 
 // appendBinaryReports appends n reports from the first on.

@@ -64,7 +64,7 @@ func (r *Roster) chooseLabels() *labelling {
 	return chosen
 }
 
-// labels returns those of the fit lanes, in the order of their numbers of values. Each has its rarest value first.
+// labels returns the labels of the fit lanes, in the order of their numbers of values. Each has its rarest value first.
 func (r *Roster) labels() (labels []label) {
 	byName := map[string]map[string]Lanes{}
 	for lane := range r.fit.All {
@@ -192,10 +192,10 @@ func (d division) contourOf(family int) (tier, index int) {
 	return fine, family - first
 }
 
-// parent returns that of any family but the first. It comes before its children.
+// parent returns the parent of any family but the first. A parent comes before its children.
 func (d division) parent(family int) int { return int(d.text()[divisionHead+family]) }
 
-// familyOf returns that of a lane which the division has.
+// familyOf returns the family of a lane which the division has.
 func (d division) familyOf(lane int) int {
 	if d == (division{}) {
 		return 0

@@ -14,7 +14,7 @@ import (
 // part is some families of the records that have the same lanes and families.
 type part struct {
 	branches
-	// ranks has those of the sheaf's lanes, which are so many.
+	// ranks has the rank of each of the sheaf's lanes, which are so many.
 	ranks Lanes
 	lanes int64
 }
@@ -46,7 +46,7 @@ func (p *part) inTier(tier int) uint64 {
 // takesWhole tells whether a part, which may be nil for all, needs the record's own levels.
 func (p *part) takesWhole() bool { return p == nil || p.whole }
 
-// blocks returns those that have the part's contours.
+// blocks returns the kinds of block that have the part's contours.
 func (p *part) blocks() (blocks blockSet) {
 	for tier := range tiers {
 		if p.inTier(tier) != 0 {

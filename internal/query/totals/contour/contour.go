@@ -52,7 +52,7 @@ func (l lean) least(width int) int64 {
 // Day has the contours of up to 64 levels. A set of them has a bit for each.
 type Day struct{ Table, Hours []byte }
 
-// number returns one of some size, which has room for eight bytes.
+// number reads a number of some size, from bytes that have room for eight bytes.
 func number(b []byte, size int) int64 {
 	spare := uint(64-8*size) & 63
 	return int64(binary.LittleEndian.Uint64(b[:8])) << spare >> spare
@@ -81,7 +81,7 @@ func (d *Day) Before(plus, minus uint64, hour int) (area int64) {
 	return area
 }
 
-// bytes returns those of an hour of the levels from one to before another.
+// bytes returns the bytes that an hour has of the levels from one to before another.
 func (d *Day) bytes(first, end, hour int) []byte {
 	size, entry := int(d.Table[2]), int(d.Table[1])+int(d.Table[2])
 	row, from := tableHead+hour*int(d.Table[0])*entry-size, int64(0)

@@ -49,5 +49,5 @@ func (s *Sum) Finish() (size int64) {
 	return size
 }
 
-// Levels returns those of a wanted hour, by its index, once the sum is finished. More may follow, which mean nothing.
+// Levels returns the levels of a wanted hour, by its index, once the sum is finished. More may follow, which mean nothing.
 func (s *Sum) Levels(i int) []int64 { return s.sums[i*s.Stride():][:s.Stride()] }
