@@ -3,9 +3,13 @@ package query
 import (
 	"context"
 	"fmt"
+	"math"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -19,8 +23,9 @@ func labelled(i int) wire.Machine {
 }
 
 // newLabelledSlice has 24 machines in two racks and four rows, with three systems and a serial number each. All lack an hour, at different times.
-func newLabelledSlice(t *testing.T) *twoWays {
-	w := newTwoWays(t, 1)
+func newLabelledSlice(t *testing.T) *twoWays { return newTwoWays(t, 1).withLabelledSlice() }
+
+func (w *twoWays) withLabelledSlice() *twoWays {
 	w.serveAlone()
 	for i := range 24 {
 		m, gap := labelled(i), int64(200*i+100)
@@ -102,5 +107,62 @@ func TestOnlyTheLastChoiceStoresOldDaysWithoutFamilies(t *testing.T) {
 		if w.readsFamilies(`{os="os1"}`) == n.isThird(shard) {
 			t.Errorf("node %d is the last choice: %t, and yet it is %[2]t that it has stored families", i, n.isThird(shard))
 		}
+	}
+}
+
+func TestFamiliesMayBeFarLargerThanTheirSum(t *testing.T) {
+	for _, patched := range []bool{false, true} {
+		t.Run(fmt.Sprint("patched=", patched), func(t *testing.T) {
+			w := newTwoWays(t, 1)
+			w.serveAlone()
+			for i := range 8 {
+				m := held(fmt.Sprint("m", i), "ayr", minute, 1, math.Inf(-1), math.Inf(1))
+				m.Labels = map[string]string{"sign": fmt.Sprint(i % 2)}
+				w.declare(m)
+				w.save(w.run(m.Name, 1, 100, 1))
+			}
+			if patched {
+				w.readsFamilies("", "sign")
+			}
+			for i := range 8 {
+				w.save(w.run(fmt.Sprint("m", i), 101, 300, float64(1-i%2*2)*(1e9+1)))
+			}
+			if !w.readsFamilies("", "sign") {
+				t.Error("the sources were read")
+			}
+		})
+	}
+}
+
+func TestAFamilyServesWithoutItsEndedMachinesOnlyAfterTheirEnd(t *testing.T) {
+	w, end := newLabelledSlice(t), start+10*minute
+	w.declare(wire.Machine{Name: "m0", End: &end})
+	for from, served := range map[int64]bool{end - 1: false, end: true} {
+		r, before := levelHours(5, "avg"), w.nodes[0].totals.Parts()
+		r.From, r.Match = from, `{os="os0",machine!="m0"}`
+		w.compare(r)
+		if got := w.nodes[0].totals.Parts() > before; got != served {
+			t.Errorf("from %d ms after its end, families serve: %t", from-end, got)
+		}
+	}
+}
+
+func TestDamagedFamiliesGiveNoAnswer(t *testing.T) {
+	dir := t.TempDir()
+	w := newTwoWaysOn(t, 1, vfs.OS, dir).withLabelledSlice()
+	w.settle()
+	path := storedFiles(t, vfs.OS, dir)[0]
+	sound, err := os.ReadFile(path)
+	must(t, err)
+	const stretch = 512
+	for from := len(sound) / 2; from < len(sound); from += stretch {
+		content := slices.Clone(sound)
+		for at := from; at < min(from+stretch, len(content)); at += 3 {
+			content[at] ^= 2
+		}
+		must(t, vfs.WriteFile(vfs.OS, path, content))
+		w.reopenStored()
+		w.readsFamilies("", "rack")
+		w.readsFamilies("", "os")
 	}
 }

@@ -97,7 +97,7 @@ func (s Shape) addChanges(to []int64, b []byte, slots int, factor int64) {
 	if len(b) == 0 {
 		return
 	}
-	width, size, slotBits := int(b[0]&31), int(b[1]), s.slotBits()&63
+	width, size, slotBits := int(b[0]&31), max(int(b[1]), 1), s.slotBits()&63
 	if width > 0 {
 		vector.AddPacked(to[:Shape(slots).Stride()], b[hourHead:], width, int32(lean(b[0]>>5).least(width)), factor)
 	}
