@@ -40,6 +40,8 @@ type declarer struct {
 	begun map[string]client.Machine
 	// spelt holds the machines whose spells have been looked at, and unspelt those of them that have some left.
 	spelt, unspelt map[string]bool
+	// hasEndedSpells says that entries may no longer wait for theirs.
+	hasEndedSpells bool
 	// firstSpells holds the earliest of each machine, once one has been asked for.
 	firstSpells map[string]spell
 	// returning holds the retired machines whose spells wait for their return.
@@ -215,7 +217,7 @@ func (d *declarer) noteGuesses() {
 		source := &d.copies[i]
 		isNews := source.startIsGuess != isGuess(source) || source.applied.period != source.Period
 		if isNews && len(livesOf(d.known[source.Machine], source.Metric)) == 0 {
-			changed = append(changed, *source)
+			changed = append(slices.Grow(changed, len(d.copies)-i), *source) // a source is too large to be copied again and again
 		}
 	}
 	if len(changed) > 0 {

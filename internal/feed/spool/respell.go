@@ -47,6 +47,14 @@ type respelling struct {
 
 // respell finds places for the spells of the copies' machines that are listed.
 func (d *declarer) respell(ctx context.Context) error {
+	defer func() { // not for each machine, since a sweep reads all that waits
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.hasEndedSpells {
+			d.resweep()
+		}
+		d.hasEndedSpells = false
+	}()
 	machines := map[string]bool{}
 	for i := range d.copies {
 		if source := &d.copies[i]; len(source.spells) > 0 && len(d.known[source.Machine]) > 0 && !d.spelt[source.Machine] {
@@ -458,7 +466,7 @@ func (d *declarer) endSpell(r *respelling, isApplied bool) {
 			}
 		}
 	}
-	d.resweep()
+	d.hasEndedSpells = true
 }
 
 func (d *declarer) postponeSpell(r *respelling, wait time.Duration) {

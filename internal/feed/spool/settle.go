@@ -67,11 +67,12 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.enterArchive()
+	var undeclared, unproved, disputed []*Source
 	for source := range s.unsettled {
-		var list *[]Source
+		var list *[]*Source
 		switch {
 		case source.hasArrived() && source.reach() > s.horizon:
-			list = &due.undeclared
+			list = &undeclared
 		case source.reach() <= s.horizon:
 			source.outdated, source.retracted, source.seen, source.spells, source.placings = false, nil, nil, nil, nil
 		case source.first == 0 && source.waiting+len(source.retracted) == 0 && !source.isUnconfirmed() && !source.unlisted:
@@ -82,19 +83,27 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 			len(source.spells)+len(source.placings) > 0 && !time.Now().Before(source.respellAt),
 			source.isUnconfirmed() && time.Now().After(source.confirmAt),
 			source.wantsTerm && time.Now().After(source.askAgain) && len(source.spells) == 0:
-			list = &due.undeclared
+			list = &undeclared
 		case source.disputed != 0 && source.noticed == 0 && source.successor == 0:
-			list = &due.disputed
+			list = &disputed
 		case len(source.claims) > 0:
-			list = &due.unproved
+			list = &unproved
 		}
 		if list == nil && !source.wantsTerm && !source.isUnconfirmed() && len(source.spells)+len(source.placings) == 0 {
 			delete(s.unsettled, source)
 		} else if list != nil && source.due() && len(*list) < settleAtOnce {
-			*list = append(*list, *source)
+			*list = append(*list, source)
 		}
 	}
-	return due, s.changed
+	return chores{copiesOf(undeclared), copiesOf(unproved), copiesOf(disputed)}, s.changed
+}
+
+func copiesOf(sources []*Source) []Source {
+	copies := make([]Source, len(sources))
+	for i, source := range sources {
+		copies[i] = *source
+	}
+	return copies
 }
 
 // notice learns the archive's time for some sources that are in dispute.

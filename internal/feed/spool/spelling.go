@@ -26,7 +26,7 @@ func (d *declarer) checkSpellings(ctx context.Context) error {
 		s := &d.copies[i]
 		stated := slices.Contains(slices.Collect(maps.Values(d.cfg.Names.Names)), s.local)
 		if len(livesOf(d.known[s.Machine], s.Metric)) == 0 && s.Machine == s.local && s.local != d.cfg.Unnamed && !stated {
-			fresh, begins = append(fresh, *s), min(begins, d.firstSlot(s))
+			fresh, begins = append(slices.Grow(fresh, len(d.copies)-i), *s), min(begins, d.firstSlot(s))
 		}
 	}
 	alike, err := d.listAlike(ctx, fresh)
