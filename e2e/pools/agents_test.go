@@ -38,7 +38,7 @@ func TestAStoppedAgentEndsItsMachineAndTheRosterEndsAKilledOne(t *testing.T) {
 	ask := func(metric, match string, from, to int64) *client.Answer {
 		answer, err := archive.Query(t.Context(), client.Query{Metric: metric, Match: match, From: from, To: to, Then: "max", Across: "sum"})
 		if err != nil {
-			return &client.Answer{Series: []client.Series{{Observed: []float64{-1}}}}
+			return &client.Answer{Series: []client.Series{{Observed: []float64{-1}, Upper: []float64{-1}}}}
 		}
 		return answer
 	}
@@ -59,7 +59,7 @@ func TestAStoppedAgentEndsItsMachineAndTheRosterEndsAKilledOne(t *testing.T) {
 
 	list("stopped", "killed")
 	stopped, killed := startAgent("stopped"), startAgent("killed")
-	start("relay", "relay", "--interval=1s", "--metric=running_jobs,min=0,max=8", fmt.Sprint("--listen=127.0.0.1:", e2etest.FreePorts(t, 1)),
+	start("relay", "relay", "--interval=1s", "--metric=running_jobs,min=0,max=8", "--label=rack=head", fmt.Sprint("--listen=127.0.0.1:", e2etest.FreePorts(t, 1)),
 		`--pool=cloud{pool="cloud"},size=10,command=cat `+roster)
 	awaitLevel(6)
 
@@ -87,11 +87,19 @@ func TestAStoppedAgentEndsItsMachineAndTheRosterEndsAKilledOne(t *testing.T) {
 		t.Errorf("the time in which the killed machine was listed is %+v", answer)
 	}
 
-	// Without a roster, the pool may have any members, with all the metrics of the others.
+	// Without a roster, the pool may have members of any names and labels, with all the metrics of the others.
+	removedAt := time.Now().UnixMilli()
 	must(t, os.Remove(roster))
 	waittest.Eventually(t, "bounds for unknown members", func() bool {
 		to := time.Now().UnixMilli()/1000*1000 - 3000
 		jobs, cpus := ask("running_jobs", `{pool="cloud"}`, to-1000, to), ask("free_cpus", `{machine=~"new.*"}`, to-1000, to)
 		return jobs.Series[0].Observed[0] == 3 && jobs.Series[0].Upper[0] == 83 && cpus.Missing > 0
 	})
+	startAgent("later")
+	waittest.Eventually(t, "a later member", func() bool { return ask("running_jobs", `{machine="later"}`, removedAt, time.Now().UnixMilli()).Stored > 0 })
+	for match, isHidden := range map[string]bool{`{machine=~"stopped|new"}`: true, `{rack="own"}`: true, `{machine="later"}`: true, `{machine="stopped"}`: false} {
+		if answer := ask("running_jobs", match, removedAt+1000, removedAt+2000); isHidden != (answer.Series[0].Upper[0] >= 80) {
+			t.Errorf("%s gives %+v", match, answer)
+		}
+	}
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// A [wire.PoolMachine] stands for members of any name. So its target passes a matcher of names, unless that lists only machines which
-// cannot be hidden in its tails: those of other pools or none, and members that have never ended.
+// A [wire.PoolMachine] stands for members of any name. So its target passes a matcher of names, unless that lists only known machines
+// which are no members.
 
 // withPools adds the slices whose pools pass a filter that tests names, if they are not among those found.
 func (s *Catalog) withPools(found []Selected, f *targetFilter) []Selected {
@@ -57,10 +57,32 @@ func (f *targetFilter) mayHide(target Source, test *Matcher) bool {
 	if test.Name != MachineLabel || f.in == nil || !wire.IsPoolMachine(target.Machine.Name) {
 		return false
 	}
-	hasLeft := func(m *Machine) bool {
-		return m.End != NoEnd && m.Site == target.Machine.Site &&
-			!slices.ContainsFunc(target.Target.Labels, func(l Label) bool { return m.Label(l.Name) != l.Value })
-	}
 	names := test.values()
-	return names == nil || slices.ContainsFunc(names, func(name string) bool { return slices.ContainsFunc(f.in.Terms(name), hasLeft) })
+	return names == nil || slices.ContainsFunc(names, func(name string) bool { return f.in.mayBeIn(target, name) })
+}
+
+// mayBeIn tells whether a name may be that of a pool's member at some time.
+func (s *Catalog) mayBeIn(pool Source, name string) bool {
+	isOrMayBecome := func(m *Machine) bool {
+		isMember := !slices.ContainsFunc(pool.Target.Labels, func(l Label) bool { return m.Label(l.Name) != l.Value })
+		return m.Site == pool.Machine.Site && (isMember || m.End != NoEnd)
+	}
+	terms := s.Terms(name)
+	return len(terms) == 0 || slices.ContainsFunc(terms, isOrMayBecome)
+}
+
+// WithoutIdlePools leaves out the slices that have only pools, if the matchers list machines that are all declared from some time on, and have no end.
+// Their own holes then show all that is missing.
+func (s *Catalog) WithoutIdlePools(targets []Selected, matchers Matchers, from int64) []Selected {
+	names := matchers.only(MachineLabel)
+	if len(names) == 0 {
+		return targets
+	}
+	isNeeded := func(target Source) bool {
+		return !wire.IsPoolMachine(target.Machine.Name) || slices.ContainsFunc(names, func(name string) bool {
+			m := s.Machine(name)
+			return name == target.Machine.Name || s.mayBeIn(target, name) && (m == nil || m.End != NoEnd || max(m.Start, m.Since) > from-target.Hold)
+		})
+	}
+	return slices.DeleteFunc(targets, func(in Selected) bool { return !slices.ContainsFunc(in.Sources, isNeeded) })
 }

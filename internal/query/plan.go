@@ -370,7 +370,7 @@ func (e *Service) selectOn(
 	for _, selected := range p.selected {
 		p.sources += len(selected.Sources)
 	}
-	return p, e.addTargets(ctx, asker, p, s.Metric, matchers)
+	return p, e.addTargets(ctx, asker, p, s, matchers)
 }
 
 func (e *Service) decided(ctx context.Context, metric string, matchers catalog.Matchers, to int64) (*inventory.Snapshot, error) {

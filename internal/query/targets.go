@@ -26,11 +26,12 @@ func takingTargets(ctx context.Context) context.Context {
 const matchCost = 2 * time.Microsecond
 
 // addTargets adds those that match to a plan.
-func (e *Service) addTargets(ctx context.Context, asker string, p *plan, metric string, matchers catalog.Matchers) (err error) {
-	if !p.snapshot.MayHaveTargets() || !optionsOf(ctx).takesTargets || wire.IsTarget(metric) {
+func (e *Service) addTargets(ctx context.Context, asker string, p *plan, s wire.Selection, matchers catalog.Matchers) (err error) {
+	if !p.snapshot.MayHaveTargets() || !optionsOf(ctx).takesTargets || wire.IsTarget(s.Metric) {
 		return nil
 	}
-	p.targets, err = e.Targets(ctx, asker, p.snapshot, namesOf(ctx, metric), matchers)
+	p.targets, err = e.Targets(ctx, asker, p.snapshot, namesOf(ctx, s.Metric), matchers)
+	p.targets = p.snapshot.WithoutIdlePools(p.targets, matchers, s.From)
 	p.sources, p.matchers = p.sources+p.targetCount(), matchers
 	return err
 }

@@ -28,6 +28,7 @@ func FromCommand(
 		r := Roster{From: now().UnixMilli()}
 		output, err := run(limited, p.Command)
 		r.To, next = now().UnixMilli(), began.Add(max(min(usualPoll, interval), 2*time.Since(began)))
+		r.Took = r.To - r.From
 		if err != nil {
 			return r, fmt.Errorf("its command has failed: %w", err)
 		}

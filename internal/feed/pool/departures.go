@@ -41,7 +41,7 @@ type Leave struct {
 
 // Follows tells whether no reading was due between one of some time and the absence.
 func (l *Leave) Follows(last int64) bool {
-	hasStopped := l.Stopped != 0 && last >= l.Stopped && last+l.interval+l.Slack() > l.Listed
+	hasStopped := l.Stopped != 0 && last >= l.Stopped && l.Latest+l.interval+l.Slack() > l.Listed
 	return last+l.interval-l.interval/50 > l.From || hasStopped
 }
 

@@ -21,8 +21,9 @@ type ledger struct {
 	// Others allows, without limits, what members with agents have turned out to give.
 	Others []client.Rule
 
-	interval int64
-	members  map[string]*member
+	// took is that of the latest roster.
+	interval, took int64
+	members        map[string]*member
 	// changed has the members that are to be stored or removed.
 	changed map[string]bool
 }
@@ -64,8 +65,8 @@ type Absence struct {
 	IsSure bool
 	// Broke, if set, is where a roster was first missing after that. No pause passes it, since only an end leaves time to the pool.
 	Broke int64
-	// Stopped, if set, is the time of a last scrape, after which the senders say that they took no other.
-	Stopped int64
+	// Stopped, if set, is the earliest of its targets' last scrapes, after which the senders say that they took no other. Latest is the latest.
+	Stopped, Latest int64
 	// Due is that of the visit that ended the absence, or zero while it goes on.
 	Due int64
 	// Rested is how far its pauses have been numbered, and HasResumed says that they reach the readings after it.
@@ -94,8 +95,9 @@ func (r *retry) isDue(now int64) bool {
 const (
 	// eagerFor is for how long an attempt is repeated without a pause.
 	eagerFor = 120_000
-	// leastGap is how far apart two rosters may always be, and count as consecutive.
-	leastGap = 10_000
+	// Two rosters are consecutive if they are at most leastGap apart. A slow source is polled more rarely, so
+	// they may also be slowGap times as far apart as the first took, within 1.5 intervals.
+	leastGap, slowGap = 10_000, 15
 )
 
 func (l *ledger) member(name string) *member {
@@ -115,7 +117,7 @@ func (m *member) absence() *Absence {
 
 // add takes in a roster.
 func (l *ledger) add(r Roster, size int) {
-	follows := l.IsOpen && l.Latest <= r.From && r.From-l.Latest <= max(l.interval*3/2, leastGap)
+	follows := l.IsOpen && l.Latest <= r.From && r.From-l.Latest <= max(min(slowGap*l.took, l.interval*3/2), leastGap)
 	if follows {
 		l.Listed = joined(append(l.Listed, model.Span{From: l.Latest, To: r.From}))
 	}
@@ -131,7 +133,7 @@ func (l *ledger) add(r Roster, size int) {
 			l.noteAbsent(m, r, follows)
 		}
 	}
-	l.Latest, l.IsOpen = r.From, true
+	l.Latest, l.IsOpen, l.took = r.From, true, r.Took
 }
 
 func (l *ledger) notePresent(m *member, r Roster, listing Listing, follows bool) {

@@ -58,6 +58,7 @@ func FromSenders(p *Pool, senders []*sender.Reader, machineOf func(labels map[st
 			}
 			from, to := bracket(l.state.Listed)
 			all.From, all.To = min(cmp.Or(all.From, from), from), max(all.To, to)
+			all.Took = max(all.Took, l.state.Listed.Answered.Sub(l.state.Clock.Asked).Milliseconds())
 			for name, listing := range l.members {
 				other := all.Members[name]
 				all.Members[name] = Listing{max(listing.Targets, other.Targets), earlier(listing.Scraped, other.Scraped)}

@@ -109,7 +109,7 @@ func (l *ledger) noteStop(m *member) {
 	}
 	for _, a := range m.Absences {
 		if a.Stopped == 0 && first <= a.From {
-			a.Stopped, l.changed[m.Name] = first, true
+			a.Stopped, a.Latest, l.changed[m.Name] = first, newest, true
 		}
 	}
 }

@@ -13,7 +13,9 @@ import (
 // Roster is the members that a pool had at some instant from From to To.
 type Roster struct {
 	From, To int64
-	Members  map[string]Listing
+	// Took is how long its source needed.
+	Took    int64
+	Members map[string]Listing
 }
 
 // Listing is what a roster says of one member.

@@ -29,6 +29,9 @@ func (r *Relay) newKeeper(p *pool.Pool) *pool.Keeper {
 		}),
 	}
 	if p.Command != "" {
+		for name := range r.Spool.Labels() { // a member with an agent has its own
+			cfg.MachineLabels[name] = ""
+		}
 		cfg.Source = pool.FromCommand(p, r.Interval.Std(), r.RunCommand, r.machineNamed, r.Now)
 	}
 	return pool.NewKeeper(cfg)

@@ -14,6 +14,9 @@ import (
 
 // This file serves a caller that knows from rosters when machines are off. Its calls to the archive need [Spool.Forward] to run.
 
+// Labels returns [Config.Labels].
+func (s *Spool) Labels() map[string]string { return s.cfg.Labels }
+
 // Copy returns a copy of a source, or nil.
 func (s *Spool) Copy(machine, metric string) *Source {
 	s.mu.Lock()
