@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 var (
@@ -29,6 +30,7 @@ type churn struct {
 
 // A busy host makes Prometheus miss scrapes and rosters, which rightly leaves holes. So by default it is enough that some buckets end complete.
 func TestMachinesComeAndGoBehindPrometheus(t *testing.T) {
+	t.Parallel()
 	c := &churn{site: startSite(t, *interval, 2**members), step: interval.Milliseconds()}
 	c.answers, c.completed = map[string][]client.Series{}, map[string]map[int]int64{"jobs": {}, "busy": {}}
 	c.replace(0, *members)
@@ -71,6 +73,11 @@ func TestMachinesComeAndGoBehindPrometheus(t *testing.T) {
 		t.Errorf("the answers end as %+v", c.answers["jobs"][len(c.answers["jobs"])-1])
 	}
 	c.judge()
+	report, err := c.archive.Availability(t.Context(), client.AvailabilityQuery{Metric: "busy", From: c.from, To: time.Now().UnixMilli(), By: []string{"machine"}})
+	must(t, err)
+	if slices.ContainsFunc(report.Groups, func(g wire.AvailabilityGroup) bool { return wire.IsPoolMachine(g.Labels["machine"]) }) {
+		t.Errorf("the report counts the pool as a machine: %+v", report)
+	}
 }
 
 func (c *churn) bucket() int { return int((time.Now().UnixMilli() - c.from) / c.step) }

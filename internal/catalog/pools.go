@@ -71,6 +71,28 @@ func (s *Catalog) mayBeIn(pool Source, name string) bool {
 	return len(terms) == 0 || slices.ContainsFunc(terms, isOrMayBecome)
 }
 
+// WithoutPools leaves out the targets of pools. The nodes of an earlier release would not, so it waits for them.
+func (s *Catalog) WithoutPools(targets []Selected) (rest []Selected) {
+	isPool := func(target Source) bool { return wire.IsPoolMachine(target.Machine.Name) }
+	if len(targets) == 0 || len(s.correctedIndex().pools) == 0 || s.cluster.Features < wire.DatedFeatures {
+		return targets
+	}
+	for _, in := range targets {
+		if slices.ContainsFunc(in.Sources, isPool) {
+			all := in.Sources
+			in = Selected{Slice: in.Slice}
+			for _, target := range slices.DeleteFunc(slices.Clone(all), isPool) {
+				in.add(target)
+			}
+			in.ends = endsOf(in.Sources)
+		}
+		if len(in.Sources) > 0 {
+			rest = append(rest, in)
+		}
+	}
+	return rest
+}
+
 // WithoutIdlePools leaves out the slices that have only pools, if the matchers list machines that are all declared from some time on, and have no end.
 // Their own holes then show all that is missing.
 func (s *Catalog) WithoutIdlePools(targets []Selected, matchers Matchers, from int64) []Selected {

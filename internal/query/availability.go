@@ -33,6 +33,7 @@ func (e *Service) Availability(
 		return nil, wire.Invalidf("the range lies in the future: a report is about the past")
 	}
 	q.SilentFor = cmp.Or(q.SilentFor, wire.DefaultSilentFor)
+	ctx = withOptions(ctx, func(o *options) { o.omitsPools = true })
 	err := e.withPlan(takingTargets(groupingBy(ctx, q.By)), asker, q.Selection(), view.HeldSpan, func(p *plan) (err error) {
 		a := &availability{Service: e, AvailabilityQuery: q, asker: asker, plan: p}
 		report, err = a.report(ctx, now)

@@ -38,7 +38,8 @@ func (e *Service) touching(
 		span := model.Span{From: s.From, To: s.To}
 		found = snapshot.Touching(names, visible, span)
 		late, _ := snapshot.LateAmong(names, visible, span)
-		if late = snapshot.WithRefused(late, s.Metric, visible, span); late.Machines > 0 {
+		late = snapshot.WithRefused(late, s.Metric, visible, span)
+		if late.Machines > 0 {
 			found = append(found, late)
 		}
 		return nil

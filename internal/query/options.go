@@ -16,6 +16,8 @@ type options struct {
 	several bool
 	// takesTargets gives plans the targets that match, beside the streams.
 	takesTargets bool
+	// omitsPools leaves those out, for a report on the declared machines.
+	omitsPools bool
 
 	// grouping has the labels that the question groups by. With perMachine they only tell the terms of single machines apart.
 	grouping   []string

@@ -32,6 +32,9 @@ func (e *Service) addTargets(ctx context.Context, asker string, p *plan, s wire.
 	}
 	p.targets, err = e.Targets(ctx, asker, p.snapshot, namesOf(ctx, s.Metric), matchers)
 	p.targets = p.snapshot.WithoutIdlePools(p.targets, matchers, s.From)
+	if o := optionsOf(ctx); o.omitsPools || o.asStored && o.tolerance == copyDoubt { // a program that copies readings would take their holes for a member's
+		p.targets = p.snapshot.WithoutPools(p.targets)
+	}
 	p.sources, p.matchers = p.sources+p.targetCount(), matchers
 	return err
 }
@@ -114,6 +117,9 @@ func (e *Service) serveTargets(ctx context.Context, from string, payload []byte)
 				if s := in.Inventory.SelectTargetsIn(id, body.Metric, matchers); in.Shards[s.Slice.Shard] != nil {
 					in.Targets, err = append(in.Targets, s), cmp.Or(err, in.Memory.TryGrow(4*sourceBytes*int64(len(s.Sources))))
 				}
+			}
+			if body.Scrapes {
+				in.Targets = in.Inventory.WithoutPools(in.Targets)
 			}
 			return err
 		}))

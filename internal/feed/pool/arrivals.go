@@ -155,7 +155,7 @@ func (k *Keeper) learn(term *client.Machine) {
 			if slices.ContainsFunc(known, r.AllowsAs) || r.Metric != "" && listings.Allows(known...)(r.Metric) || len(known) == scrape.MaxRules {
 				continue
 			}
-			k.Others, k.isDeclared = append(k.Others, client.Rule{Metric: r.Metric, Pattern: r.Pattern, Except: r.Except}), false
+			k.Others, k.ranAt = append(k.Others, client.Rule{Metric: r.Metric, Pattern: r.Pattern, Except: r.Except}), 0
 			k.Log.Info("a pool's holes have no limits for a metric of its members: give them with --metric or --series", "pool", k.Name, "metric", cmp.Or(r.Metric, r.Pattern))
 		}
 	}

@@ -60,7 +60,8 @@ type Keeper struct {
 	// mu is held while the spool is written, and never while the archive or the feed is asked.
 	mu sync.Mutex
 	ledger
-	isDeclared bool
+	// ranAt is when the spool was last told that the pool runs, or zero if its profile may have changed since.
+	ranAt int64
 	// forgotten has the members that have ended since the archive was last asked for all.
 	forgotten map[string]bool
 
@@ -146,10 +147,10 @@ func (k *Keeper) keepReading(ctx context.Context) {
 func (k *Keeper) store() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	next := k.ledger
+	next, ranAt := k.ledger, k.ranAt
 	err := k.Spool.Remark(func(tx *spool.Tx) {
 		source := tx.SourceBeyondLimit(k.machine, wire.PoolTarget, client.Duration(k.Period))
-		k.declare(tx, source)
+		ranAt = k.declare(tx, source)
 		var slots []model.Span
 		slots, next.Listed = k.vouched(int64(source.Period))
 		for _, span := range slots {
@@ -170,12 +171,12 @@ func (k *Keeper) store() {
 		})
 		return
 	}
-	k.Listed, k.isDeclared = next.Listed, true
+	k.Listed, k.ranAt = next.Listed, ranAt
 	clear(k.changed)
 }
 
-// declare gives the pool's source what its tails can hide.
-func (k *Keeper) declare(tx *spool.Tx, source *spool.Source) {
+// declare gives the pool's source what its tails can hide, and returns the next ranAt.
+func (k *Keeper) declare(tx *spool.Tx, source *spool.Source) (ranAt int64) {
 	size, now := k.Size, k.Now().UnixMilli()
 	if k.Outgrown >= size {
 		size = 0
@@ -187,9 +188,12 @@ func (k *Keeper) declare(tx *spool.Tx, source *spool.Source) {
 		now = model.Ceil(now, int64(source.Period))
 		tx.Restart(source, now)
 	}
-	if !k.isDeclared { // its flags may have changed, or it may have been retired
+	ranAt = k.ranAt
+	if now-ranAt > time.Minute.Milliseconds() { // its flags may have changed, or it may have been retired
+		ranAt = now
 		tx.Ran(source, model.Span{From: now, To: now + 1})
 	}
 	tx.Turn(source, now)
 	tx.Quicken(source, client.Duration(k.Interval))
+	return ranAt
 }

@@ -21,7 +21,7 @@ type ledger struct {
 	// Others allows, without limits, what members with agents have turned out to give.
 	Others []client.Rule
 
-	// took is that of the latest roster.
+	// took is the Took of the latest roster.
 	interval, took int64
 	members        map[string]*member
 	// changed has the members that are to be stored or removed.
@@ -67,7 +67,7 @@ type Absence struct {
 	Broke int64
 	// Stopped, if set, is the earliest of its targets' last scrapes, after which the senders say that they took no other. Latest is the latest.
 	Stopped, Latest int64
-	// Due is that of the visit that ended the absence, or zero while it goes on.
+	// Due is the Due of the visit that ended the absence, or zero while it goes on.
 	Due int64
 	// Rested is how far its pauses have been numbered, and HasResumed says that they reach the readings after it.
 	Rested     int64

@@ -18,7 +18,7 @@ import (
 
 // Package pool decides when the members of a pool are off. This file gives it their reports, and numbers their pauses.
 
-// newKeeper returns that of a pool.
+// newKeeper returns the keeper of a pool.
 func (r *Relay) newKeeper(p *pool.Pool) *pool.Keeper {
 	cfg := pool.Config{
 		Pool: *p, Site: r.Site, Profile: r.Series.OpenProfile(p.Labels), Streams: r.streamsOf(p), MachineLabels: r.withEveryLabel(nil),
@@ -164,7 +164,8 @@ func (r *Relay) rest(tx *spool.Tx, l *pool.Leave, metric string, source *spool.S
 		s, until, isLast := &m.stretches[i], model.Floor(l.Until, period), i == len(m.stretches)-1
 		if !isLast {
 			resumes := m.stretches[i+1].first
-			if until = min(until, model.Floor(resumes, period)); l.End == 0 && l.Broke == 0 && resumes <= l.Due+l.Slack() {
+			until = min(until, model.Floor(resumes, period))
+			if l.End == 0 && l.Broke == 0 && resumes <= l.Due+l.Slack() {
 				until = model.Floor(resumes, period)
 			}
 		}

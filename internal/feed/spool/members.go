@@ -74,7 +74,7 @@ func (s *Spool) listing(ctx context.Context) (*declarer, error) {
 	return &declarer{Spool: s, archive: s.client}, s.confirmArchive(ctx, s.client)
 }
 
-// Terms returns those that the archive has at the spool's site of some machines, by the caller's names.
+// Terms returns the terms that the archive has at the spool's site of some machines, by the caller's names.
 func (s *Spool) Terms(ctx context.Context, machines []string) (map[string][]client.Machine, error) {
 	d, err := s.listing(ctx)
 	if err != nil {

@@ -115,7 +115,8 @@ func (a agentNamed) RoundTrip(r *http.Request) (*http.Response, error) {
 func (c *cloud) plan(s *cloudSlot) {
 	from := max(s.runs.To, now()) + 2*step + c.random.Int64N(3*step)
 	s.runs = model.Span{From: from, To: from + 2*step + c.random.Int64N(8*step)}
-	if s.listed = s.runs; c.kind == "command" {
+	s.listed = s.runs
+	if c.kind == "command" {
 		s.listed.To -= 6000
 		s.phase = max(s.phase, cloudTick*(1+int64(slices.Index(c.slots, s))*6))
 		return
@@ -302,7 +303,8 @@ func (c *cloud) disturb(kind string, length int64) {
 		c.allowHoles(length) // a member that has sent nothing is a tail from when it was listed
 	case "lose":
 		c.losesUntil = now() + length
-		if c.allowHoles(length); c.kind == "command" {
+		c.allowHoles(length)
+		if c.kind == "command" {
 			c.unlisted = append(c.unlisted, model.Span{From: now() - step, To: model.Forever})
 		}
 	case "deny":

@@ -71,7 +71,8 @@ func (c *cloud) truthIn(bucket model.Span) (sum, integral float64) {
 			if i+1 < len(readings) {
 				stands.To = min(stands.To, model.Floor(readings[i+1].time, period))
 			}
-			if stands = stands.Intersect(bucket); !stands.Empty() {
+			stands = stands.Intersect(bucket)
+			if !stands.Empty() {
 				integral += r.value * float64(stands.To-stands.From) / 1000
 			}
 			if bucket.Contains(r.time) {
