@@ -23,10 +23,11 @@ func TestAStoppedAgentEndsItsMachineAndTheRosterEndsAKilledOne(t *testing.T) {
 	t.Parallel()
 	cluster, dir := nodetest.Start(t, 3), t.TempDir()
 	archive, roster := cluster.Client(), filepath.Join(dir, "roster")
+	site := fmt.Sprint("site-", os.Getpid()) // agents of one site and name notice each other on a host
 	program, err := os.Executable()
 	must(t, err)
 	start := func(spool string, args ...string) *exec.Cmd {
-		process := exec.CommandContext(t.Context(), program, append(args, "--site=ayr", "--url="+cluster.URL(0), "--spool="+filepath.Join(dir, spool))...)
+		process := exec.CommandContext(t.Context(), program, append(args, "--site="+site, "--url="+cluster.URL(0), "--spool="+filepath.Join(dir, spool))...)
 		process.Stderr = t.Output()
 		must(t, process.Start())
 		t.Cleanup(func() { _ = process.Wait() }) // the end of the test's context kills it
@@ -72,7 +73,7 @@ func TestAStoppedAgentEndsItsMachineAndTheRosterEndsAKilledOne(t *testing.T) {
 	awaitLevel(3)
 
 	// An agent that starts again on the same machine takes back that this was off.
-	stopped = startAgent("stopped")
+	startAgent("stopped")
 	awaitLevel(6)
 	if answer := ask("running_jobs", "", *end, *end+1000); answer.Complete {
 		t.Errorf("the time in which only the agent was stopped is %+v", answer)
@@ -96,7 +97,9 @@ func TestAStoppedAgentEndsItsMachineAndTheRosterEndsAKilledOne(t *testing.T) {
 		return jobs.Series[0].Observed[0] == 3 && jobs.Series[0].Upper[0] == 83 && cpus.Missing > 0
 	})
 	startAgent("later")
-	waittest.Eventually(t, "a later member", func() bool { return ask("running_jobs", `{machine="later"}`, removedAt, time.Now().UnixMilli()).Stored > 0 })
+	waittest.Eventually(t, "a later member", func() bool {
+		return ask("running_jobs", `{machine="later"}`, removedAt, time.Now().UnixMilli()).Stored > 0
+	})
 	for match, isHidden := range map[string]bool{`{machine=~"stopped|new"}`: true, `{rack="own"}`: true, `{machine="later"}`: true, `{machine="stopped"}`: false} {
 		if answer := ask("running_jobs", match, removedAt+1000, removedAt+2000); isHidden != (answer.Series[0].Upper[0] >= 80) {
 			t.Errorf("%s gives %+v", match, answer)

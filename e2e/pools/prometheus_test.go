@@ -16,6 +16,7 @@ import (
 var (
 	members  = flag.Int("members", 12, "how many machines the pool has at a time")
 	interval = flag.Duration("interval", 2*time.Second, "the scrape interval")
+	patience = flag.Int("patience", 120, "after how many intervals to give up")
 	rounds   = flag.Int("rounds", 0, "if set, churn for so many intervals before the cut and during it, and demand that every bucket ends complete")
 )
 
@@ -23,6 +24,7 @@ var (
 type churn struct {
 	*site
 	from, step int64
+	watches    int
 	// answers has the figures so far, and completed when each bucket was first complete, by metric.
 	answers   map[string][]client.Series
 	completed map[string]map[int]int64
@@ -101,6 +103,10 @@ func (c *churn) round() {
 }
 
 func (c *churn) watch(length time.Duration) {
+	c.watches++
+	if c.watches > *patience+3**rounds {
+		c.Fatalf("too few buckets have become complete: %v; the last answers are %+v", c.completed, c.answers["jobs"][max(len(c.answers["jobs"])-1, 0):])
+	}
 	for until := time.Now().Add(length); time.Now().Before(until); time.Sleep(length / 10) {
 		for metric, completed := range c.completed {
 			q := client.Query{Metric: metric, Match: `{site="ayr"}`, From: c.from, Step: client.Duration(c.step), Over: "sum", Across: "sum", Detail: "summary"}

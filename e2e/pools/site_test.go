@@ -65,7 +65,7 @@ global: {scrape_interval: %v}
 scrape_configs: [{job_name: node, file_sd_configs: [{files: [targets.json]}]}]
 remote_write: [{url: "http://%s/api/v1/write", queue_config: {batch_send_deadline: %v}}]`, interval, relay, min(5*time.Second, interval/3).Round(time.Millisecond)))
 	s.list()
-	s.run("prometheus", "--config.file=prometheus.yml", "--web.listen-address="+s.prometheus, "--log.level=warn")
+	s.run("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+s.prometheus, "--log.level=warn")
 	program, err := os.Executable()
 	must(t, err)
 	s.run(program, "relay", "--site=ayr", "--spool=spool", "--listen="+relay, "--interval="+interval.String(), "--sender=http://"+s.prometheus,

@@ -9,4 +9,4 @@ The rosters, the sender's requests and the agents' writes are the same bytes in 
 A Prometheus server that has stored the scrape shows it to the relay too, which then declares a hole.
 
 To call the time between any two polls unknown would leave no answer complete. Polls are 5 seconds apart, and Prometheus itself takes up new targets only that often.
-Two that are over 10 seconds apart leave a hole. A source that takes a second or more is polled more rarely, and gets up to 1.5 intervals.
+Two that are over 10 seconds apart leave a hole. A source that takes several seconds is polled more rarely, and gets up to 1.5 intervals.

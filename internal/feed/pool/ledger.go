@@ -97,7 +97,7 @@ const (
 	eagerFor = 120_000
 	// Two rosters are consecutive if they are at most leastGap apart. A slow source is polled more rarely, so
 	// they may also be slowGap times as far apart as the first took, within 1.5 intervals.
-	leastGap, slowGap = 10_000, 15
+	leastGap, slowGap = 10_000, 4
 )
 
 func (l *ledger) member(name string) *member {

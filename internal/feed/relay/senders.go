@@ -41,6 +41,9 @@ func (r *Relay) keepReading(ctx context.Context, s *sender.Reader) {
 		err := s.Read(limited)
 		cancel()
 		pause = max(min(usualReading, r.Interval.Std()), 10*time.Since(began))
+		if len(r.Pools) > 0 { // rosters that are far apart leave holes
+			pause = max(min(usualReading, r.Interval.Std()), time.Since(began))
+		}
 		if err != nil && ctx.Err() == nil {
 			r.warn("sender "+s.String(), "a sender cannot be read, so the relay goes by what it last showed: check --sender", "sender", s, "error", err)
 			pause = time.Second
