@@ -46,6 +46,18 @@ The command is `go test ./e2e/pools -run Prometheus -v -members 2000 -interval 1
 | A list of names needs the pool only for members that have ended | [It does not](bugs/matcher-leaves-a-pool-out.md) |
 | Rosters 1.5 intervals apart are consecutive | A member could then take a reading unseen. It is 10 s now |
 
+## What a pool costs questions
+
+A question that includes a pool takes the path for targets, which merges every cell on the asked node. These are milliseconds of the three nodes' processor time for an hour at steps of a minute, on 19,950 machines at 150 sites, of which ten have pools. Each ran twice.
+
+| question | a metric without pools | with |
+|---|---|---|
+| all sites, by site | 7.7, 7.5 | 12.6, 13.4 |
+| the same in PromQL | 9.9, 9.1 | 117 while cold, 10.4 |
+| one site without a pool | 0.50, 0.58 | 0.53, 0.59 |
+
+So wide questions cost 70% more. The mend would be for a replica to finish the groups that no target touches, as it does without targets. That is not built.
+
 ## Members are still late descriptions
 
 A member that shows in a pool's tail is named as a late description, though the earlier bounds held. Its own tail and readings come on top of the pool's, so `missing` and the upper bound can grow, and an answer that changes so must name a correction.
