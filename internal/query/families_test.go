@@ -84,6 +84,9 @@ func TestASliceThatGrowsGetsFinerFamilies(t *testing.T) {
 				later = append(later, m)
 			}
 			w.declare(later...)
+			// Only the last day is derived again, beside days with the old families.
+			w.declare(wire.Machine{Name: "m5", End: new(start + labelledDays*model.Day - model.Hour)})
+			w.readsFamilies(`{os="os1"}`)
 			w.readsFamilies(`{row="1"}`) // which finds that the old ones do not serve
 			if stored {
 				w.settle()

@@ -17,7 +17,7 @@ type Settling struct {
 	Inventory *inventory.Snapshot
 	// Rosters has a roster for each of the shard's slices, metric by metric.
 	Rosters []*Roster
-	// Files that end by DividedAfter get no families, which take three quarters of the bytes.
+	// Files that end by DividedAfter get no families, which take most of the bytes.
 	DividedAfter int64
 	// Run does a step, which takes about a millisecond.
 	Run func(step func(*Worker) error) error
@@ -69,7 +69,7 @@ func (s *Settling) isCurrent(f *shelf, days model.Span) (current bool, err error
 			return false, err
 		}
 		err = s.Run(func(w *Worker) error {
-			defer w.maker.close()
+			defer w.close()
 			for _, r := range rosters {
 				c := f.catalogueOf(r)
 				if f.headingOf(r).name != 0 {
@@ -134,7 +134,7 @@ func (s *Settling) write(old *shelf, days model.Span) error {
 		file := fileWriter{write: write}
 		for i, r := range s.Rosters {
 			err := s.Run(func(w *Worker) error {
-				defer w.maker.close()
+				defer w.close()
 				records, proofs, err := s.gather(w, r, old, days)
 				for _, own := range records {
 					stored[i] = append(stored[i], own.midnight)
