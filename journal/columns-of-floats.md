@@ -75,7 +75,7 @@ Rules did not gain: 1.02. An instant has one step, so a column of it is no short
 
 ## Every function, on one series for each machine
 
-A first report showed that the held-out panels had gained far less than my other kinds. So I asked 94 more panels, made mechanically from the manual's table of functions, mostly of one series for each machine.
+A first report showed that the held-out panels had gained far less than my other kinds. So I asked 86 more panels, made mechanically from the manual's table of functions, mostly of one series for each machine.
 They were 0.72 times as fast as the peer: 0.52 for an hour of a site, and 0.95 for a day of all sites. With so few series, the costs of a question and of a target are nearly all there is. My 16 panels had more series than is usual.
 
 | kind | times as fast as the peer | cause | change |
@@ -93,11 +93,30 @@ They were 0.72 times as fast as the peer: 0.52 for an hour of a site, and 0.95 f
 - **A tight first pass over a rate's windows,** with divisors kept between series and the rare cases in a second pass: 1.00 times on seven panels of rates, though the profile had given that loop up to 12%. It was not committed.
 - **Skipping the search for a series' extremes when its falls add up to 0** would have been wrong, since falls can cancel.
 
+## Beside the peer
+
+How many times as fast as VictoriaMetrics at the plain address, as geometric means of waits. The start was run once, just after the three runs of 353200db. The host's load was 30 to 45 when the first two began, and 175 to 280 for the others.
+
+| | tuned: the start | three runs | held out: the start | three runs | the aim |
+|---|---|---|---|---|---|
+| a site and all sites, on new steps | 1.39 | 1.83, 1.84, 1.67 | 0.96 | 1.13, 1.24, 1.36 | 2 |
+| the same, by processor time | 1.58 | 2.15, 2.18, 1.72 | 1.11 | 1.37, 1.50, 1.51 | |
+| of those, an hour of a site | 0.97 | 1.15, 1.16, 1.02 | 0.71 | 0.74, 0.76, 1.11 | |
+| of those, a day of all sites | 1.72 | 2.58, 2.54, 2.22 | 1.12 | 1.38, 1.57, 1.57 | |
+| sliding | 1.73 | 1.82, 1.81, 1.83 | 1.13 | 1.07, 1.14, 1.21 | 1.5 |
+| rules | 1.21 | 1.22, 1.31, 1.24 | 1.06 | 1.08, 1.04, 1.05 | 2 |
+| look-ups | 0.45 | 0.40, 0.50, 0.50 | 0.62 | 0.57, 0.54, 0.78 | 0.5 |
+| the worst panel on new steps | 0.25 | 0.29, 0.41, 0.39 | 0.20 | 0.15, 0.22, 0.22 | 0.5 |
+
+So only panels on new steps gained, and the aim of 2 is missed. One machine's day is above [its earlier figures](exporters-benchmark.md#after-the-changes) in the start build too, so that is not this work's gain.
+
+The first report, of 06e1e8ba, had 1.82 for the tuned panels, and 1.05 and 1.17 for those held out, against 0.90 for the start. A report names its worst panels, and a search once showed me two held-out expressions. No change was made for any of them.
+
 ## What stands in the way
 
 | what | measured | what would remove it |
 |---|---|---|
-| the fixed cost of a question | An hour of one site takes 3.4 ms on average, and a question about one series 1.1. The peer answers half of the light panels in under 2 ms. | no barrier and no second node, which the promise of exact answers needs |
+| the fixed cost of a question | An hour of a site, with one series for each machine, takes 2.1 ms against the peer's 1.1. Making and folding points is under a fifth of that. | no barrier and no second node, which the promise of exact answers needs |
 | opening each target | A rule for a metric that no target has takes 2.7 ms against 0.6, since each target's band is read to show that. | an index of metrics for each shard, which is a new format |
 | no hot spot in light panels | Over all panels of an hour, system calls have 12% of the time, copying 5%, and no other function over 1.5%. Making points is 41%. | many small changes |
 | decoding | 24% of heavy panels of rates. Turning the floats back into digits is another 8%. | a decoder that gives the digits |
