@@ -6,6 +6,8 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
 // Go marks garbage on every thread that it has to spare, at the ordinary priority. With more threads than cores, small questions
@@ -61,7 +63,7 @@ type collector struct {
 
 // run never returns.
 func (c *collector) run() {
-	for before, pause := readHeap(), soonestLook; ; time.Sleep(pause) {
+	for before, pause := readHeap(), soonestLook; ; time.Sleep(sleep.ToBeat(pause)) {
 		heap := c.look()
 		left := c.left(heap)
 		if left <= 0 {

@@ -205,12 +205,12 @@ func (l *link) rest(sent int64, usual time.Duration) error {
 	for echoed := l.t.uptime(); ; {
 		due := min(echoed+int64(turn), max(echoed, l.replied.Load())+int64(longestRest))
 		left := time.Duration(due - l.t.uptime())
-		if left <= 0 {
+		if left < sleep.Beat {
 			return nil
 		}
 		l.suspectAt.Store(due + int64(usual+suspectAfter))
 		select {
-		case <-time.After(left):
+		case <-time.After(sleep.ToBeat(left)):
 		case <-l.overdue:
 			replied := l.replied.Load()
 			time.Sleep(beatEvery - time.Duration(l.t.uptime()-max(sent, replied)))

@@ -261,6 +261,7 @@ func (set *Set) syncInventory(node string) {
 }
 
 func (set *Set) keepTime() {
+	_ = sleep.Poll(set.ctx, tick) // the loop tests the context
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for n := 0; ; n++ {

@@ -66,7 +66,7 @@ func (k *Keeper) isClaimed() bool {
 
 // watchForClaims fails once most members are claimed.
 func (k *Keeper) watchForClaims() error {
-	for sleep.For(k.ctx, claimCheckEvery) == nil {
+	for sleep.Poll(k.ctx, claimCheckEvery) == nil {
 		if k.isClaimed() && k.claim.Load().alone {
 			return k.claim.Load().verdict
 		}

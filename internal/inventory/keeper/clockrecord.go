@@ -87,7 +87,7 @@ func machineUptime() steady.Micros {
 
 // keepClockRecord runs apart from the node's tasks, so that a disk that hangs holds up neither them nor a stop.
 func (k *Keeper) keepClockRecord() {
-	for sleep.For(k.ctx, checkRecordEvery) == nil {
+	for sleep.Poll(k.ctx, checkRecordEvery) == nil {
 		k.saveClock()
 	}
 }

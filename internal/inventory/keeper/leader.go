@@ -32,7 +32,7 @@ type leader struct {
 }
 
 func (k *Keeper) leadWhenElected() {
-	for sleep.For(k.ctx, retryEvery/2) == nil {
+	for sleep.Poll(k.ctx, sleep.Beat) == nil {
 		if k.group.Leader() != k.cfg.Name {
 			continue
 		}
@@ -75,7 +75,7 @@ func (k *Keeper) lead(reign *raftgroup.Reign) {
 	jobs.Go(l.supervise)
 	jobs.Go(l.watchLimitsAndHorizon)
 	jobs.Go(l.liftFailedEnds)
-	for reign.Lasts() && sleep.For(l.lasting, retryEvery) == nil {
+	for reign.Lasts() && sleep.Poll(l.lasting, retryEvery) == nil {
 	}
 	k.leader.Store(nil)
 	l.end()

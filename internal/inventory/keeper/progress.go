@@ -97,7 +97,7 @@ func (k *Keeper) loadProgress() {
 
 // keepProgress runs apart from the node's tasks, so that a disk that hangs holds up neither them nor a stop.
 func (k *Keeper) keepProgress() {
-	for rest := checkProgressEvery; sleep.For(k.ctx, rest) == nil; {
+	for rest := checkProgressEvery; sleep.Poll(k.ctx, rest) == nil; {
 		began := time.Now()
 		k.advanceProgress()
 		rest = checkProgressEvery

@@ -290,7 +290,7 @@ func (k *Keeper) healthyPeers() []string {
 
 // gossip brings changes to nodes that missed them, compares clocks, and keeps the ledger's file short.
 func (k *Keeper) gossip() {
-	for sleep.For(k.ctx, gossipEvery) == nil {
+	for sleep.Poll(k.ctx, gossipEvery) == nil {
 		k.ledger.Tidy()
 		k.stepClock()
 		if healthy := k.healthyPeers(); len(healthy) > 0 {

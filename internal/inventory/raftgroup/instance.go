@@ -62,7 +62,7 @@ func (r *running) halt() error {
 
 // tend replaces the instance whenever that is due, until ctx ends.
 func (g *Group) tend(ctx context.Context) {
-	for asked := time.Now(); sleep.For(ctx, askEvery) == nil; {
+	for asked := time.Now(); sleep.Poll(ctx, askEvery) == nil; {
 		r := g.running.Load()
 		if g.Current() {
 			g.cell.SetCurrent(true)
