@@ -47,12 +47,13 @@ func TestADialThatWasLostInACutHoldsUpNoLaterOne(t *testing.T) {
 	})
 }
 
-func TestANodeIsQuickerOnlyIfItIsClearlyNearerAndAnswers(t *testing.T) {
+func TestANodeIsQuickerOnlyIfItAnswersAndTheOtherIsFarOrSilent(t *testing.T) {
 	inMemory(t, func(t *testing.T, nw network) {
 		a, _ := nw.pair(t)
 		a.gauge.Pinged("far", time.Hour)
 		a.gauge.Pinged("silent", 0)
 		waittest.Within(t, 10*time.Second, "b is quicker", func() bool { return a.Quicker("b", "far") })
+		waittest.Within(t, 10*time.Second, "b is quicker than a silent node", func() bool { return a.Quicker("b", "silent") })
 		if a.Quicker("far", "b") || a.Quicker("silent", "far") || a.Quicker("b", "b") {
 			t.Error("a node that is further, silent or as near counts as quicker")
 		}

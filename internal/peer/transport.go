@@ -257,10 +257,10 @@ func (t *Transport) Gone(node string) bool {
 }
 
 // Quicker reports whether a node is known to answer sooner than another: it is sound, and the other is
-// slow or clearly further away. It is a hint, like Healthy.
+// silent, slow or clearly further away. It is a hint, like Healthy.
 func (t *Transport) Quicker(node, other string) bool {
 	slow := func(node string) bool { return t.gauge.Shunned(node, gauge.SmallQuestion) }
-	better := slow(other) || !gauge.Near(t.gauge.Distance(other), t.gauge.Distance(node))
+	better := !t.Healthy(other) || slow(other) || !gauge.Near(t.gauge.Distance(other), t.gauge.Distance(node))
 	return better && t.Healthy(node) && !slow(node)
 }
 
