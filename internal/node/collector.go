@@ -21,6 +21,8 @@ const (
 	ownShare, moreRoom = 0.68, 1.3
 	// The collector looks at the heap more often as that nears its limit.
 	soonestLook, latestLook = 5 * time.Millisecond, 250 * time.Millisecond
+	// markedLook is how often it looks whether marking has ended.
+	markedLook = 2 * time.Millisecond
 	// smallestHeap is how large the runtime takes a smaller one to be.
 	smallestHeap = 4 << 20
 )
@@ -103,7 +105,7 @@ func (c *collector) left(heap heapState) int64 {
 	return max(int64(ownShare*float64(heap.goal-heap.live)), smallestHeap) - (heap.allocated - c.last.allocated)
 }
 
-// collect collects on few threads.
+// collect has the heap marked on few threads.
 func (c *collector) collect() {
 	threads := max(c.Cores, 2)
 	node := processTenant.Load()
@@ -113,8 +115,12 @@ func (c *collector) collect() {
 		threads += excess
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(threads, c.threads())))
-	if readHeap().collections == c.last.collections { // or else that call has waited for one which the runtime began
-		runtime.GC()
+	if readHeap().collections != c.last.collections { // that call has waited for one which the runtime began
+		return
+	}
+	go runtime.GC() // which also waits for the sweep, and on busy cores that lasts until the next collection
+	for readHeap().collections == c.last.collections {
+		time.Sleep(markedLook)
 	}
 }
 
