@@ -12,7 +12,7 @@ import (
 
 // Go marks garbage on every thread that it has to spare, at the ordinary priority. With more threads than cores, small questions
 // then wait for a core at each step, and heavy workers get none, also while they hold a lock. So a node begins each collection
-// itself, a little before the runtime would, and has only as many threads as cores meanwhile. Marking then takes what time is left,
+// itself, a little before the runtime would, and has hardly more threads than cores meanwhile. Marking then takes what time is left,
 // and gives way at once. See journal/collecting-garbage.md.
 
 const (
@@ -21,6 +21,8 @@ const (
 	ownShare, moreRoom = 0.68, 1.3
 	// The collector looks at the heap more often as that nears its limit.
 	soonestLook, latestLook = 5 * time.Millisecond, 250 * time.Millisecond
+	// markingSpares is how many more threads than cores there are meanwhile. Without any, the text of wide answers would hold them all.
+	markingSpares = 2
 	// markedLook is how often it looks whether marking has ended.
 	markedLook = 2 * time.Millisecond
 	// smallestHeap is how large the runtime takes a smaller one to be.
@@ -31,7 +33,7 @@ const (
 type tenant interface {
 	// TotalsBytes is the part of the heap that makes hardly any garbage, and so gets no room for it.
 	TotalsBytes() int64
-	// NarrowHeavy is that of [sched.Scheduler].
+	// NarrowHeavy leaves the cores to other work; see [sched.Scheduler.NarrowHeavy].
 	NarrowHeavy() (excess int, widen func())
 }
 
@@ -107,7 +109,7 @@ func (c *collector) left(heap heapState) int64 {
 
 // collect has the heap marked on few threads.
 func (c *collector) collect() {
-	threads := max(c.Cores, 2)
+	threads := c.Cores + markingSpares
 	node := processTenant.Load()
 	if node != nil {
 		excess, widen := (*node).NarrowHeavy()

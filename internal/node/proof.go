@@ -58,7 +58,7 @@ func (p *proof) err() error {
 // run tries the shard that passed last, or after a failure all of them, until ctx ends.
 func (p *proof) run(ctx context.Context) {
 	passed, lossUntil, lastFailed := -1, time.Time{}, time.Time{}
-	for sleep.Poll(ctx, proveEvery) == nil {
+	for sleep.For(ctx, proveEvery) == nil {
 		shards := p.serving()
 		if slices.Contains(shards, passed) {
 			shards = []int{passed}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
 func TestRepliesStandInForHeartbeats(t *testing.T) {
@@ -36,8 +38,14 @@ func TestRepliesStandInForHeartbeats(t *testing.T) {
 			if c.overdue > 0 {
 				time.AfterFunc(c.overdue, func() { signal(l.overdue) })
 			}
-			if err := l.rest(0, 0); err != nil || time.Since(tr.began) != c.want || !l.healthy() {
-				t.Errorf("%s: the heartbeat is due after %v, want %v; %v", name, time.Since(tr.began), c.want, err)
+			err := l.rest(0, 0)
+			// A heartbeat that no call has hurried goes on the last beat before it is due.
+			want := c.want
+			if want > time.Second || c.overdue == 0 {
+				want = want.Truncate(sleep.Beat)
+			}
+			if err != nil || time.Since(tr.began) != want || !l.healthy() {
+				t.Errorf("%s: the heartbeat is due after %v, want %v; %v", name, time.Since(tr.began), want, err)
 			}
 		})
 	}

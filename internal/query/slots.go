@@ -50,7 +50,7 @@ func (e *Service) Starved() bool { return e.scheduler.Starved() }
 // OnStarved has tell called many times a second while that lasts. It must not block.
 func (e *Service) OnStarved(tell func()) { e.scheduler.OnStarved(tell) }
 
-// NarrowHeavy is that of [sched.Scheduler].
+// NarrowHeavy leaves the cores to other work; see [sched.Scheduler.NarrowHeavy].
 func (e *Service) NarrowHeavy() (excess int, widen func()) { return e.scheduler.NarrowHeavy() }
 
 // DiskWait is that of [sched.Scheduler].
