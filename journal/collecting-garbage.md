@@ -7,7 +7,7 @@ In the storm at full size, the slowest 1% of small questions waited 51 ms, where
 Three nodes of one core each went through the storm with 5,000 machines, under `runtime/trace`. Apart from the moments of the kill and the freeze, the slow questions came in clusters of 50 to 100 ms, which is how long marking took: 47 to 82 ms, and 1 to 4% of the time.
 With `GOGC=8`, the p99 rose from about 10 ms to between 60 and 100. So once marking takes over 1% of the time, it sets the p99. A larger heap, or more questions, bring it there.
 
-A node has [twice its cores plus two as threads](query-scheduling.md), so that the operating system chooses among them. But Go marks on every thread that it has to spare, at the ordinary priority. Ten threads then share four cores.
+A node had [twice its cores plus two as threads](query-scheduling.md), so that the operating system chooses among them. But Go marks on every thread that it has to spare, at the ordinary priority. Ten threads then share four cores.
 A question waits for a core at each of its steps, and heavy workers get none, also while they hold a lock.
 
 ## The decision
@@ -57,7 +57,7 @@ These ran on nodes of one core, for three rounds of 5 or 6 s.
 | time slices of 0.2 ms for ordinary threads, and `SCHED_BATCH` for heavy ones | 13.4; 8.8; 23.6 | 87; 70; 80 |
 | the same with `SCHED_IDLE` | 19.9; 9.3; 21.1 | 1,306; 169; 542 |
 
-Short slices were tried again on full cores, and with 0.1 and 0.4 ms. The p90 fell by up to a fifth at 60 to 80% load, the p99 did not, and threads switched a sixth more often.
+Short slices do nothing against the markers, which have them too. They [paid later](yielding-to-small-questions.md), against other work.
 
 Marking must stop each thread once, and an idle one never gets a core beside the markers. Go has no setting for its idle markers.
 

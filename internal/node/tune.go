@@ -42,7 +42,8 @@ func (r Resources) maxConnections() int {
 
 // threads returns the process's GOMAXPROCS. Go polls the network, and starts a goroutine that has become ready, promptly only if
 // it has a thread to spare. With spare threads the operating system does the choosing, and it prefers everything else to heavy queries.
-func (r Resources) threads() int { return 2*r.Cores + 2 }
+// Light tasks, heavy ones and the text of wide answers may each hold a thread for every core.
+func (r Resources) threads() int { return 3*r.Cores + 2 }
 
 // bytesPerHeapSample suits a heap of gigabytes. At Go's 512 KiB, the stacks of the samples take 1% of a busy node's time.
 const bytesPerHeapSample = 8 << 20

@@ -3,6 +3,8 @@ package priority
 import (
 	"runtime"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // niceness gives a thread about a tenth of a core that an ordinary thread also wants.
@@ -16,4 +18,5 @@ func Lower() {
 	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, thread); err == nil {
 		_ = syscall.Setpriority(syscall.PRIO_PROCESS, thread, 20-priority+niceness) // the system call reports 20 − nice
 	}
+	setSlice(unix.SCHED_BATCH, 0) // such a thread takes the core from no other when it wakes
 }

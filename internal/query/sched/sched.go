@@ -81,6 +81,7 @@ type Scheduler struct {
 	Worked       func(client string, took time.Duration)
 	cores        int
 	light, heavy *pool
+	senders      *senders
 	small, wide  *gate
 	refusals     refusals
 	watch        watch
@@ -93,6 +94,7 @@ func New(cores int) *Scheduler {
 	s := &Scheduler{Logger: slog.Default(), Worked: func(string, time.Duration) {}, cores: cores}
 	s.watch.processClock, s.watch.tell = priority.ProcessClock, func() {}
 	s.light, s.heavy = newPool(s, func() {}), newPool(s, priority.Lower)
+	s.senders = newSenders(sendersEachCore * cores)
 	s.small = newGate(smallSlots*cores, placesEachCore*cores, s.light.idle)
 	s.wide = newGate(wideSlots*max(cores, 2), placesEachCore*cores, s.heavy.idle)
 	return s
@@ -132,6 +134,7 @@ func (s *Scheduler) DiskWait(change int) {
 func (s *Scheduler) Close() {
 	s.light.close()
 	s.heavy.close()
+	s.senders.close()
 }
 
 // Backlog estimates for how long the light tasks that have not begun will keep all cores busy. Heavy ones do
