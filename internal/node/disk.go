@@ -25,12 +25,31 @@ func (n *Node) holdRoom() error {
 	for failed := false; ; {
 		use := n.diskUse()
 		n.room.note(time.Now(), use)
+		if use.wantsTotalsRoom() {
+			n.removeTotals()
+		}
 		err := n.reserve.Hold(min(leastReserve+use.stored/reserveShare, mostReserve))
 		if err != nil && !failed && !vfs.IsFull(err) {
 			n.log.Warn("cannot hold room back on the disk, and will try again", "error", err)
 		}
 		if failed = err != nil; sleep.For(n.ctx, reserveEvery) != nil {
 			return nil
+		}
+	}
+}
+
+// wantsTotalsRoom tells whether the stored totals must give way to readings. That is shortly before the disk is nearly full, and
+// after it has stopped taking totals. Those of little data would free next to nothing.
+func (u diskUse) wantsTotalsRoom() bool {
+	const little = 64 << 20
+	return u.stored > little && u.free < leastRoom(u.stored)*3/2
+}
+
+func (n *Node) removeTotals() {
+	for _, shard := range n.keeper.Current().Shards {
+		s := n.replica.Load().Store(shard.ID)
+		if s != nil {
+			_ = s.RemoveDerived() // the next look tries again
 		}
 	}
 }

@@ -52,6 +52,7 @@ func (e *Service) keepSettled(ctx context.Context, stores Stores) {
 			}
 		}
 		e.totals.NoteUnsettled(behind)
+		e.totals.Tidy()
 		if sleep.For(ctx, settleEvery) != nil {
 			return
 		}

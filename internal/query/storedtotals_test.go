@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
@@ -337,5 +339,30 @@ func TestTotalsAreStoredWithoutMemoryForThem(t *testing.T) {
 	w.nodes[0].totals.Memory = 1
 	w.settle()
 	w.nodes[0].totals.Memory = memory
+	w.expectStored(0)
+}
+
+func TestTotalsThatGaveWayLeaveTheHeapAndComeAgain(t *testing.T) {
+	dir := t.TempDir()
+	w := newHoledSliceOn(t, 1, vfs.OS, dir)
+	keeper := w.nodes[0].totals
+	var seconds atomic.Int64
+	keeper.Elapsed = func() time.Duration { return time.Duration(seconds.Load()) * time.Second }
+	w.settle()
+	w.expectStored(0)
+	mapped, _, _ := keeper.Stats()
+	for _, s := range w.stores {
+		must(t, s.RemoveDerived())
+	}
+	if left := storedFiles(t, vfs.OS, dir); len(left) > 0 {
+		t.Errorf("%v are left", left)
+	}
+	seconds.Add(61) // too soon for records to be idle
+	keeper.Tidy()
+	waittest.Eventually(t, "the records of deleted files to go", func() bool {
+		bytes, _, _ := keeper.Stats()
+		return bytes < mapped
+	})
+	w.settle()
 	w.expectStored(0)
 }

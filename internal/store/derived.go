@@ -200,6 +200,23 @@ func (d *Derived) Remove(gone func(days model.Span) bool) error {
 	})
 }
 
+// RemoveDerived deletes all the shard's files of running totals, since the disk is short of room.
+func (s *Shard) RemoveDerived() error {
+	d, found := &s.derived, false
+	err := d.Remove(func(model.Span) bool { found = true; return true })
+	if found {
+		d.upset()
+	}
+	return err
+}
+
+// upset changes the [Derived.Arrangement].
+func (d *Derived) upset() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.upsets++
+}
+
 // whileOpen holds the shard's work for a change to its folder, which may be another's once the shard is closed.
 func (s *Shard) whileOpen(change func() error) error {
 	s.work.Lock()

@@ -122,9 +122,7 @@ func (d *Derived) noteDescent(day int64, notes lineage) {
 		}
 	}
 	d.lineages.Store(first, notes)
-	d.mu.Lock()
-	d.upsets++ // a record may have been stored since the merge, with the actual digest
-	d.mu.Unlock()
+	d.upset() // a record may have been stored since the merge, with the actual digest
 	file, err := s.fs.Create(s.pathOf(derivedName(first) + lineageSuffix))
 	if err == nil { // the checksum shows a write that has failed
 		_, _ = file.Write(notes.encode())

@@ -154,7 +154,7 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 		return 0, false
 	}
 	s.Lanes = s.Roster.fit
-	k.sweepAfter(sweepEvery, 0)
+	k.Tidy()
 	days, filled := s.Roster.reached(span), b.filled.Load()
 	switch {
 	case filled != nil && filled.Intersect(days) == days:

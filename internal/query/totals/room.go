@@ -23,6 +23,9 @@ func (k *Keeper) hasRoom(bytes int64) bool {
 	return fits
 }
 
+// Tidy drops idle records now and then, and those of deleted files, whose room the disk gets back only then.
+func (k *Keeper) Tidy() { k.sweepAfter(sweepEvery, 0) }
+
 // sweepAfter begins to make some room, unless the last sweep was less than some seconds ago.
 func (k *Keeper) sweepAfter(pause, room int64) {
 	now, last := k.now(), k.swept.Load()
@@ -55,11 +58,12 @@ func (k *Keeper) makeRoom(now, room int64) {
 
 // sweep drops the records whose last use was before some time, and those of the books that have lost track. It closes idle books.
 func (k *Keeper) sweep(before int64) {
+	tick := ticks.Add(1)
 	k.eachBook(func(key any, b *book) {
 		if b.follower != nil && b.follower.Lost() {
 			b.reset()
 		}
-		b.remove(func(e *entry) bool { return e.used < before || !e.usable() })
+		b.remove(func(e *entry) bool { return e.used < before || e.place != nil && !e.place.shelf.unchangedSince(tick) })
 		if b.recorded.Empty() && b.used.Load() < k.now()-displacedAfter && !b.closed {
 			k.close(key, b)
 		}
@@ -79,7 +83,14 @@ func (k *Keeper) eachBook(visit func(key any, b *book)) {
 }
 
 // Forget drops all that the keeper knows, as a restart would. It is for tests.
-func (k *Keeper) Forget() { k.eachBook(k.close) }
+func (k *Keeper) Forget() {
+	for key, found := range k.books.Range {
+		b := found.(*book)
+		b.latch <- struct{}{}
+		k.close(key, b)
+		b.latch.release()
+	}
+}
 
 // close takes a book away. The caller has its latch.
 func (k *Keeper) close(key any, b *book) {
