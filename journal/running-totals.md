@@ -3,7 +3,7 @@
 **The problem.** Every wide question visited every source: its timeline, its head, and its place in each day's file. Two rounds of tuning had stalled there. Unflushed readings were added up again by each question,
 and relayed data cost 6.7 times as much as plain data.
 
-**The decision.** Each slice has [a record for each day](../docs/internals/storage.md#running-totals), in memory only. A write leaves a note, and the next question patches the records. They are derived at a start and beside the questions.
+**The decision.** Each slice has [a record for each day](../docs/internals/storage.md#running-totals), in memory only. A write leaves a note, and the next question patches the records. They are derived at a start and beside the questions. [Stored totals](stored-totals.md) have since replaced that.
 
 All figures are from a shared host with 32 cores and a load of 50 to 300, on which two runs of one program can differ by half. They are processor time, and single runs unless they say otherwise. Small gains are therefore known only from profiles.
 

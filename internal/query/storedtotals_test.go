@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -365,4 +367,50 @@ func TestTotalsThatGaveWayLeaveTheHeapAndComeAgain(t *testing.T) {
 	})
 	w.settle()
 	w.expectStored(0)
+}
+
+var writeTotals = flag.Bool("write-totals", false, "replace the samples of stored totals")
+
+// If this fails, files that earlier builds wrote would be misread, or no longer be found. In the first case raise the constant
+// meaning in package totals. In both, run the test with -write-totals.
+func TestStoredTotalsKeepTheirMeaning(t *testing.T) {
+	for _, hold := range []int64{1, 5} {
+		disk, sample := memfs.New(), fmt.Sprint("testdata/totals-of-hold-", hold)
+		w := newTwoWaysOn(t, 1, disk, "/data")
+		w.serveAlone()
+		for i := range int64(16) {
+			m := held(fmt.Sprint("m", i), "ayr", 5*minute, hold, 0, 99)
+			m.Labels = map[string]string{"site": "ayr", "gpu": fmt.Sprint("g", i%2)}
+			w.declare(m)
+			for _, run := range []model.Fact{w.run(m.Name, 1, 100+i, 0), w.run(m.Name, 110+2*i, 500+5*i, 0)} {
+				for k := range run.Values {
+					run.Values[k] = float64((int64(k)/7*(i+1))%90) + 0.5
+				}
+				w.save(run)
+			}
+		}
+		w.flushUnsealed()
+		w.settle()
+		path := storedFiles(t, disk, "/data")[0]
+		if *writeTotals {
+			content, err := vfs.ReadFile(disk, path)
+			must(t, cmp.Or(err, os.WriteFile(sample, content, 0o644)))
+		}
+		content, err := os.ReadFile(sample)
+		must(t, err)
+		must(t, vfs.WriteFile(disk, path, content))
+		w.reopenStored()
+		before, _ := w.stats()
+		for _, then := range []string{"avg", "max"} {
+			for _, by := range []string{"site", "gpu"} {
+				r := levelHours(47, then)
+				r.From, r.To, r.By = r.From+7*minute, r.To+7*minute, []string{by}
+				w.compare(r)
+			}
+		}
+		derived, _ := w.stats()
+		if derived > before || w.nodes[0].totals.Parts() == 0 {
+			t.Errorf("%s: %d days were derived, or no family was read", sample, derived-before)
+		}
+	}
 }
