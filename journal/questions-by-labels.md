@@ -109,4 +109,5 @@ No step of a mean that cuts slices has over an eighth of its time. These are fro
 
 - **A grouping by labels opens a slice once for each group.** `by=os,arch` costs 17 ms where no grouping costs 10.5. Opening it once would need all of a task's groups in memory together, and was not built.
 - **By machine,** a mean takes about 3.5 µs for each series, of which the tiles are a fifth. A percentile must count every reading, and three quarters of it is that. Together they are a quarter of the class.
-- **A list of 200 scattered machines** takes 37 ms. Each machine shares its tiles with 63 others, so about 27,000 tiles are fetched and checked, at 0.6 µs each where one lane is decoded. Even with nothing else to do that is under twice as fast as today. More needs a second copy of the readings, lane by lane.
+- **A list of 200 scattered machines** takes 29 to 37 ms for a mean, and misses its target of half the cost. Each machine shares its tiles with 63 others, so about 27,000 tiles are read. Fetching and checking them is a seventh of the time,
+  and decoding and tallying all their lanes about a third. Decoding only the wanted lane, reading by reading, took 40 ms against 29. A loop made for one lane was not built, and by arithmetic would save about a quarter. Peaks of over a day now leave that way: 29 and 29 ms, against 40 and 36.

@@ -44,7 +44,7 @@ func (s *Source) kindIn(span model.Span) kind {
 
 const (
 	// The store goes through 64 sources at once, and cuts three times for each edge. For up to fewSources,
-	// and buckets of fewer than manySlots, decoding each reading is quicker.
+	// and buckets of fewer than manySlots, decoding each reading is quicker. So it is for their curves, up to a day.
 	fewSources, manySlots = 4, 64
 	// With fewer sources than this in a share, on average, the store is quicker at keeping all apart.
 	sourcesPerShare = 2
@@ -66,7 +66,8 @@ func (c *cohort) foldable(share *Share) bool {
 
 // walked tells whether a cohort must be read reading by reading, or is quicker so.
 func (c *cohort) walked(share *Share) bool {
-	if len(c.picks) <= fewSources && (share.Step < manySlots*c.period || !share.Additive() && !share.reduced) {
+	curved := !share.Additive() && !share.reduced
+	if len(c.picks) <= fewSources && (curved && share.Length() <= model.Day || !curved && share.Step < manySlots*c.period) {
 		return true
 	}
 	return c.kind == odd || !c.byDays(share) && !c.foldable(share)
