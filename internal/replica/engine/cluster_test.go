@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -66,7 +67,7 @@ func newCluster(t testing.TB, size int) *cluster {
 		c.placements = append(c.placements, p)
 	}
 	for i, node := range nodes {
-		e := c.start(t, node.Name)
+		e := c.start(t, node.Name, memfs.New())
 		var keepTime func()
 		keepTime = func() {
 			e.Tick(0)
@@ -83,10 +84,10 @@ func newCluster(t testing.TB, size int) *cluster {
 	return c
 }
 
-func (c *cluster) start(t testing.TB, name string) *Engine {
+func (c *cluster) start(t testing.TB, name string, disk vfs.FS) *Engine {
 	const never, plenty = 1 << 30, 1 << 20
 	e, err := Open(Config{
-		Name: name, FS: memfs.New(), Founding: true, Random: c.Uint64, Logger: slog.New(slog.DiscardHandler),
+		Name: name, FS: disk, Founding: true, Random: c.Uint64, Logger: slog.New(slog.DiscardHandler),
 		Go: func(job func()) { c.after(0, job) }, Revision: func() uint64 { return 0 },
 		Busy: func() bool { return c.busy }, Healthy: func(string) bool { return true },
 		Send: func(to string, _ bool, frame []byte) {

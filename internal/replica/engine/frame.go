@@ -115,6 +115,7 @@ func (r *replica) deliver(from string, m *protocol.Message, size int) {
 			r.hearUnopened(from, m)
 		} else {
 			r.core.Receive(from, m)
+			r.endPullsFromOtherLives(from, m.SenderLife())
 		}
 	}
 	if m.Heavy() || m.Bulk() {

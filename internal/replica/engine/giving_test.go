@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -30,7 +33,11 @@ func (c *cluster) holdOnTwo(t *testing.T, source model.SourceID, inFiles bool) (
 // wipe starts n00 again on an empty disk.
 func (c *cluster) wipe(t *testing.T) *Engine {
 	c.engines["n00"].Stop()
-	e := c.start(t, "n00")
+	return c.restart(t, "n00", memfs.New())
+}
+
+func (c *cluster) restart(t *testing.T, name string, disk vfs.FS) *Engine {
+	e := c.start(t, name, disk)
 	var keepTime func()
 	keepTime = func() {
 		e.Tick(0)
@@ -56,6 +63,22 @@ func TestAStartFetchesEachFactOnce(t *testing.T) {
 	c.ticksUntilReady(t, e)
 	if pulled := e.Counters.PulledBytes.Load(); pulled < bytes*3/4 || pulled > bytes*5/4 {
 		t.Errorf("it has pulled %d bytes for %d", pulled, bytes)
+	}
+}
+
+func TestAStartDoesNotWaitOutARequestThatAPeersCrashHasLost(t *testing.T) {
+	c := newCluster(t, 3)
+	c.engines["n00"].Stop()
+	e := c.restart(t, "n00", c.engines["n00"].cfg.FS)
+	isAsked := func(p *pull) bool { return p.node == "n01" && p.state == pullAsked }
+	for e.find(0) == nil || !slices.ContainsFunc(e.find(0).pulls, isAsked) {
+		c.pass(trip / 4)
+	}
+	c.engines["n01"].Stop()
+	c.pass(tick)
+	c.restart(t, "n01", c.engines["n01"].cfg.FS)
+	if ticks := c.ticksUntilReady(t, e); ticks > int64(e.cfg.Silence)/3 {
+		t.Errorf("the start went on for %d ticks", ticks)
 	}
 }
 

@@ -169,6 +169,17 @@ func (r *replica) endPulls() {
 	}
 }
 
+// endPullsFromOtherLives ends the pulls that a node would refuse, since it has started again. A request that its
+// crash has lost would otherwise be waited out, and hold up the pulls from the other nodes.
+func (r *replica) endPullsFromOtherLives(node string, life uint64) {
+	isVain := func(p *pull) bool {
+		return p.node == node && p.state != pullWorking && p.life != anyLife && p.life != life
+	}
+	for i := slices.IndexFunc(r.pulls, isVain); i >= 0; i = slices.IndexFunc(r.pulls, isVain) {
+		r.endPull(r.pulls[i], errPull)
+	}
+}
+
 func (r *replica) tickPulls() {
 	for _, p := range slices.Clone(r.pulls) {
 		switch {

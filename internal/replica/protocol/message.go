@@ -79,6 +79,9 @@ func (m *Message) Heavy() bool { return len(m.payload) > 0 }
 // Bulk tells whether the message belongs to backlog, which may wait behind other messages.
 func (m *Message) Bulk() bool { return m.flags&flagBulk != 0 }
 
+// SenderLife returns the life in which the message was sent.
+func (m *Message) SenderLife() uint64 { return m.life }
+
 // Append encodes the message.
 func (m *Message) Append(dst []byte) []byte {
 	dst = appendNumbers(dst, uint64(m.kind), uint64(m.flags), uint64(m.mode), uint64(m.seat))
