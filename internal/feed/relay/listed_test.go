@@ -272,6 +272,25 @@ var storiesOfLists = map[string]func(selector){
 			s.t.Error("it counts under other labels")
 		}
 	},
+	"a target goes on once its sender shows that its replica label is its own": func(s selector) {
+		l := s.withSender(func(l *listingSender) { l.isDown = true })
+		for slot := range 8 {
+			if slot == 1 {
+				l.Lock()
+				l.isDown = false
+				l.Unlock()
+				l.lists(s.at(0), `replica="1"`)
+				s.Stop()
+				s.start()
+			}
+			s.send(s.scrape(s.at(slot), `replica="1"`, "jobs 8")...)
+			s.pass(interval * time.Millisecond)
+		}
+		s.expectTotal("jobs", 5, 6, 8, 8)
+		if s.total("jobs", 5, 6, `replica="1"`).Stored == 0 {
+			s.t.Error("it counts under other labels")
+		}
+	},
 	"a relay that learns of other labels takes nothing more": func(s selector) {
 		l := s.withSender(plainSender)
 		l.Lock()

@@ -235,8 +235,12 @@ func (r *Relay) resumeGatherings(s stored, now int64) error {
 		for _, v := range n.views {
 			r.resolveView(of, &v)
 			of.views = append(of.views, &v)
-			if o := r.outletNamed(v.machine, v.feeds); o != nil && r.serves(o.labels, &v) { // siblings may be declared alike
+			switch o := r.outletNamed(v.machine, v.feeds); {
+			case o == nil:
+			case r.serves(o.labels, &v): // siblings may be declared alike
 				o.identity = v.identity
+			case r.pairLabelsChanged && r.hasRegainedLabels(&v, o):
+				o.identity, o.labels = v.identity, v.labels
 			}
 		}
 	}

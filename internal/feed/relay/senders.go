@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -86,6 +87,14 @@ func (r *Relay) resumePairLabels() {
 	}
 	r.pairLabels = r.pairLabelsNow()
 	r.pairLabelsChanged = !r.pairLabels.equals(n.pairLabels)
+}
+
+// hasRegainedLabels tells whether a view differs from its outlet only by labels that were taken for a pair's. The outlet must
+// then follow the view. It has scrapes of the view's own times, so it would pass for another target, which never goes on or ends.
+func (r *Relay) hasRegainedLabels(v *view, o *outlet) bool {
+	former := maps.Clone(v.labels)
+	maps.DeleteFunc(former, func(name, _ string) bool { return isUsualReplicaLabel(name) && o.labels[name] == "" })
+	return r.serves(o.labels, &view{labels: former})
 }
 
 func (p pairLabels) equals(other pairLabels) bool {
