@@ -4,7 +4,7 @@
 
 **The decision.** Each record also has the levels of the slice's [families](../docs/internals/storage.md#families): its machines with equal labels. They lie in the files of [stored totals](stored-totals.md), so they cost no heap. A part of a slice is read from the whole slice's record.
 
-**The result.** The class costs about half of what it did, and its questions that cut slices 2.2 to 3 times less. **The aim of 10 ms is missed.** Questions by machine and lists of scattered machines gained next to nothing.
+**The result.** The class costs 1.7 to 1.9 times less, and its questions that cut slices 1.9 to 2.5 times less. **The aim of 10 ms is missed.** Questions by machine and lists of scattered machines gained next to nothing.
 
 All figures are processor time on four cores of a shared host with a load of 50 to 120, where two runs of one program differ by a tenth. They are single runs unless they say otherwise.
 
@@ -66,6 +66,16 @@ The last is taken, since only it halves the cost. It makes such an archive 30% l
 The last column has 25 days of the other metrics, and took turns with the program before it. Questions by machine, which it did not touch, were also 15% cheaper in those runs, so trust only the profile: sifting fell from 12% of a mean to 7.5%.
 Other work on whole slices landed meanwhile, and is in the later columns.
 
+At the end, the first program and the last took turns three times, with 25 days of the other metrics:
+
+| ms | before | after |
+|---|---|---|
+| a mean that cuts slices | 28.2; 31.0; 28.8 | 14.7; 15.9; 15.1 |
+| such a peak | 55.3; 59.5; 50.0 | 24.9; 25.7; 22.4 |
+| such a percentile | 60.3; 65.4; 61.4 | 25.6; 26.3; 26.3 |
+| a mean by machine | 21.9; 21.5; 19.8 | 21.5; 18.8; 20.0 |
+| **the class** | 27.7; 29.5; 26.8 | 16.3; 16.6; 16.0 |
+
 **Branches gained little while everything was cached and checked.** They are kept for the first use of a block, which is verified whole: with every block due, that was 27% of a mean, and most selections now leave out the fine tier. That gain was not timed by itself.
 
 On three nodes with a disk, 5,000 machines, 90 days and 2 GiB each, four sets of 150 questions came 21 s apart, so that every block was due:
@@ -91,7 +101,7 @@ On three nodes with a disk, 5,000 machines, 90 days and 2 GiB each, four sets of
 ## How it is checked
 
 The audit compares every part with its readings, in test clusters and in the seeded world, where even the smallest slices have families. Twelve safeguards were left out in turn: the patch of a branch's ancestors, the check that a record's families separate the selection,
-both bounds on families that cancel, the checks of blocks, the masks, and each comparison of two divisions. Tests fail without each, and without the check of the fine tier one never ended. The last of them needed a test of its own.
+both bounds on families that cancel, the checks of blocks, the masks, and each comparison of two divisions. Tests fail without each, and without the check of the fine tier one never ended. The last of them needed a test of its own. With a wrong choice of branches, three of eight seeded worlds fail.
 
 ## What stands in the way
 
