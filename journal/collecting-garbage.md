@@ -57,7 +57,7 @@ These ran on nodes of one core, for three rounds of 5 or 6 s.
 | time slices of 0.2 ms for ordinary threads, and `SCHED_BATCH` for heavy ones | 13.4; 8.8; 23.6 | 87; 70; 80 |
 | the same with `SCHED_IDLE` | 19.9; 9.3; 21.1 | 1,306; 169; 542 |
 
-Short slices do nothing against the markers, which have them too. They [paid later](yielding-to-small-questions.md), against other work.
+Short slices do nothing against the markers, which have them too. [Against other work](yielding-to-small-questions.md) they helped.
 
 Marking must stop each thread once, and an idle one never gets a core beside the markers. Go has no setting for its idle markers.
 
@@ -68,4 +68,4 @@ The node's own work no longer counts there. A test shows the wait with and witho
 
 ## What it costs
 
-A collection stops all threads four times in place of three. The node looks at its heap four times a second, and more often when a collection is near. A burst that outruns that is collected by the runtime, with a heap up to 15% larger.
+A collection stops all threads four or five times in place of three. The node looks at its heap four times a second, and more often when a collection is near. A burst that outruns that is collected by the runtime, with a heap up to 15% larger.

@@ -10,14 +10,14 @@ It waited for two things. The text of wide answers, with gzip and TLS, was a fif
 ## The decision
 
 1. **The long answer to a wide question is made and sent by a thread of low priority.** There are two for each core. They are no heavy workers, so a slow client holds no core. If all are taken, the request's own goroutine sends, as before.
-2. **Ordinary threads ask for slices of 0.4 ms,** and lowered ones keep the system's, as `SCHED_BATCH`. From Linux 6.12 on, the shorter slice then takes the core at once.
+2. **Lowered threads ask for slices of 4 ms,** which is more than ordinary ones have, and for `SCHED_BATCH`. From Linux 6.12 on, a thread with the shorter slice takes the core at once.
 3. **Go gets three threads for each core,** in place of two. A lowered thread that has lost its core still holds one.
 
 ## Measurements
 
 One node had three cores, and a router that was changed to answer everything there. Two more nodes answered its barriers on a fourth core, with the asker. The archive had 10,000 machines for ten days.
 Eight closed loops of wide questions kept the cores full, beside 300 small questions a second. Builds took turns, for five to seven rounds of 2 or 3 s. There was no gzip or TLS, and only each answer's status was checked.
-Each block is one run, and only rows of one block compare.
+Short slices are 0.4 ms for the ordinary threads. Each block is one run, and only rows of one block compare.
 
 | small questions, ms | median | p90 | p99 | wide answers |
 |---|---|---|---|---|
@@ -35,9 +35,19 @@ Each block is one run, and only rows of one block compare.
 | | | | | |
 | before, in two runs | 3.9; 3.9 | 10.8; 10.8 | 21; 21 | 5,834; 5,597 |
 | threads for sending, and short slices | 3.4; 3.1 | 9.4; 8.6 | 26; 20 | 5,335; 5,351 |
-| **the same, and three threads a core** | 2.5; 2.5 | 7.2; 6.6 | 24; 18 | 5,016; 5,389 |
+| the same, and three threads a core (f6b46d56) | 2.5; 2.5 | 7.2; 6.6 | 24; 18 | 5,016; 5,389 |
+| | | | | |
+| before | 3.2 | 9.2 | 20 | 6,005 |
+| threads for sending, and three a core | 2.4 | 7.0 | 21 | 5,837 |
+| f6b46d56 | 2.2 | 5.9 | 15 | 5,621 |
+| | | | | |
+| before | 3.6 | 10.6 | 20 | 5,620 |
+| f6b46d56 | 2.4 | 6.5 | 25 | 5,325 |
+| **with long slices for lowered threads in place of the short ones** | 2.4 | 6.8 | 20 | 5,520 |
 
-**As built, the median and the p90 fall by a third. The p99 showed no gain, and wide answers fell by 4 and 14%.** In those two runs the host's load had risen from 45 to over 230, and other programs take their time from lowered threads. So both figures need a quiet machine.
+**As built, the median and the p90 fall by a third, for 2% fewer wide answers. The p99 showed no gain.** That is one run. During the last three blocks the host's load was 100 to 270, and other programs take their time from lowered threads, so the p99 needs a quiet machine.
+
+Short slices also let ordinary threads take the core from each other. With two clusters side by side, a small question then made three more switches, and cost 1.04 and 1.06 times as much. With the long ones it cost 1.06 and 0.96 times, so those replaced them.
 
 The text as a heavy job did best, but its worker waits for the client. On a real network that would idle cores, and slow clients could hold every worker. It was three lines, and is not committed.
 

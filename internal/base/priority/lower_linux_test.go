@@ -6,17 +6,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestALoweredThreadLosesItsPromptSlice(t *testing.T) {
-	var before, after *unix.SchedAttr
-	var errs [2]error
-	Low(func() {
-		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Nice: 19, Runtime: uint64(promptSlice)}, 0) // a refusal shows below
-		before, errs[0] = unix.SchedGetAttr(0, 0)
-		Lower()
-		after, errs[1] = unix.SchedGetAttr(0, 0)
-	})
-	allowed := errs[0] == nil && errs[1] == nil && before.Policy == unix.SCHED_NORMAL
-	if allowed && (after.Policy != unix.SCHED_BATCH || after.Nice != 19 || after.Runtime == uint64(promptSlice)) {
+func TestALoweredThreadIsABatchThreadWithALongSlice(t *testing.T) {
+	before, refusal := unix.SchedGetAttr(0, 0)
+	var after *unix.SchedAttr
+	Low(func() { after, _ = unix.SchedGetAttr(0, 0) })
+	if refusal != nil || before.Policy != unix.SCHED_NORMAL {
+		return // the system chooses, and Low has only had to return
+	}
+	knowsSlices := before.Runtime != 0
+	if after.Policy != unix.SCHED_BATCH || after.Nice != min(before.Nice+niceness, 19) || knowsSlices && after.Runtime != uint64(longSlice) {
 		t.Errorf("%+v became %+v", *before, *after)
 	}
 }

@@ -16,7 +16,6 @@ const timerSlack = 500 * time.Microsecond
 // Each time that a process wakes, Go's monitor thread goes back to looking around every 20 µs. That was half of a node's
 // thread switches, and a tenth of its processor time; see journal/serving-questions.md. A thread can set only its own slack,
 // and the monitor has inherited its before any Go code runs. If the system refuses, the node merely pays that tenth.
-// All threads inherit their time slice in the same way.
 func CoarsenTimers() {
 	slack := func() time.Duration {
 		n, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
@@ -26,7 +25,6 @@ func CoarsenTimers() {
 	defer runtime.UnlockOSThread()
 	before := slack()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(max(before, timerSlack)), 0, 0, 0)
-	setSlice(unix.SCHED_NORMAL, promptSlice)
 	program, err := os.Executable()
 	if err == nil && slack() > before {
 		_ = unix.Exec(program, os.Args, os.Environ())
