@@ -238,6 +238,7 @@ func TestLevelsOfMoreHolesThanAreKeptAtATime(t *testing.T) {
 	const machines, days, period = 8, 12, 20 * second
 	for round := range int64(6) {
 		c, hold, inTrains := newCluster(t, 3), round/2, round%2 == 0
+		c.serveAlone()
 		for i := range machines {
 			name := fmt.Sprint("m", i)
 			c.declare(held(name, "ayr", period, hold, 0, float64(19+i%2*2)))

@@ -51,8 +51,8 @@ func newTwoWaysOn(t *testing.T, seed uint64, disk vfs.FS, dir string) *twoWays {
 }
 
 // serveAlone leaves the first node the only one that can scan, so that no hedge asks for the same totals twice.
-func (w *twoWays) serveAlone() {
-	for _, n := range w.nodes[1:] {
+func (c *testCluster) serveAlone() {
+	for _, n := range c.nodes[1:] {
 		n.setFault(func(context.Context, int) error { return errors.New("it does not serve") })
 	}
 }
