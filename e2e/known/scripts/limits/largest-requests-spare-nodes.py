@@ -77,10 +77,17 @@ st, b = c.req('GET', '/v1/machines', token=ayr)
 check('the listing', st in (200, 413), (st, len(b), b[:150]))
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-waits, path = [], '/v1/query?' + enc(match='{machine="n1999"}', wait='10m', **day)
-for _ in range(int(700 * CAP)):
-    waits.append(c.conn()); waits[-1].request('GET', path, None, {'Authorization': 'Bearer ' + ayr})
-check('the most waits', waits[-1].getresponse().status == 429, c.metric(0, 'lacuna_queries_awaiting_readings'))
+waits, most = [], int(700 * CAP)
+def awaiting(wait): return '/v1/query?' + enc(match='{machine="n1999"}', wait=wait, **day)
+def fills_seats(count):
+    """Adds long waits, and tells whether a short one then finds no seat. The node may take them in any order, or refuse some as a flood."""
+    for _ in range(count):
+        waits.append(c.conn()); waits[-1].request('GET', awaiting('10m'), None, {'Authorization': 'Bearer ' + ayr})
+    st, b = c.req('GET', awaiting('1s'), token=ayr)
+    return st == 429 and b'questions wait at this node' in b
+full = fills_seats(most) or until(lambda: fills_seats(50), 60)
+seated = c.metric(0, 'lacuna_queries_awaiting_readings')
+check('the most waits', full and seated < most, (seated, len(waits)))
 for place in 'file', 'nights/':
     r = c.cli('backup', place, timeout=300)
     check('a backup to ' + place, r.returncode == 0, r.stderr[-200:])
