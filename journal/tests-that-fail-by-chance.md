@@ -73,3 +73,28 @@ Each miss costs 90 s and a new set-up, and a script has 8 minutes. So on a busy 
 `TestOpenAnEvaluatorThatGivesNoSignPassesOverALateBreach` once read 0 for 10 in its first answer, just after its machine was declared. The test takes the first figure of the reply, which of two bounds is the lower.
 How far an instant moves back was worked out on the node's own inventory, and not again when its question brought a newer one. So a node that was behind answered the unsettled instant, with true but wide bounds. For a rule, that could fire at `/possible`.
 The evaluation now starts again if the newer inventory gives another instant. The failed run kept no whole reply, so that this was its cause is an inference. `TestANodeThatIsBehindAnswersTheSameInstantAsAnyOther` gives the same 0 without the fix.
+
+## A request that a crash had lost
+
+`TestGrowAndShrinkUnderLoadWithCrashes` once had a write refused, on a very busy host. The first guess was starvation, but the log shows seats moving every 110 ms throughout.
+Only two shards stood still, for 1.5 s. Each had got a new holder 11 ms before another of its nodes crashed, and that node was back in 60 ms.
+
+A pull's request that is lost in a crash was sent again only after 1.5 s. A replica pulls from one node at a time, so its other pulls waited too, since the restarted node counted as healthy. A write is tried for one second.
+A pull now ends as soon as a message shows that its giver has begun another life. `TestAStartDoesNotWaitOutARequestThatAPeersCrashHasLost` takes 81 ticks of 20 ms without that, and under 26 with it.
+That this was the cause is inferred from the times: the failure did not come again in 80 runs of the test and 150 of its first part, without the fix.
+
+## A target that never went on
+
+`TestARelayReadsARealSender/vmagent` once waited in vain for a complete answer. This too looked like starvation, and was a fault of the relay. If samples come before it has read its sender, it takes a target's own label `replica` for a pair's.
+It then starts anew, and the target has one label more. Its old stream had a scrape of the same time, so it passed for another target, and stayed a tail for ever. No answer was wrong, but none about that machine became complete.
+The old stream now follows the target, in a new term. With the sender's address shut until the first write, and its start put off at random, the test failed 2 times of 60 before and 0 of 200 after.
+The story "a target goes on once its sender shows that its replica label is its own" fails every time without the fix.
+
+## The last wait that was not the last
+
+`largest-requests-spare-nodes.py` opened 1,400 waits and expected the last to be refused. Once that one waited instead. A node need not seat waits in the order in which they were sent, and may refuse some as a flood, which leaves seats free.
+Which of the two happened is not known. The script sends the same waits, and more until one is refused. That refusal must now name the limit on waits, where any 429 did before, and fewer than 1,400 may be seated.
+
+## Scripts that depend on timing
+
+Each of the seven that are marked `racy` showed its bug, for its stated reason, in 8 runs of 8 on a busy host.
