@@ -129,6 +129,7 @@ func (k *Keeper) countedFrom(v *visit, terms []client.Machine, standing Standing
 		return model.Forever
 	}
 	if !standing.IsFed {
+		k.HasAgents = true
 		k.learn(term)
 	}
 	if k.usual == nil {

@@ -147,10 +147,19 @@ func (k *Keeper) keepReading(ctx context.Context) {
 func (k *Keeper) store() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	next, ranAt := k.ledger, k.ranAt
+	var next ledger
+	var ranAt int64
 	err := k.Spool.Remark(func(tx *spool.Tx) {
 		source := tx.SourceBeyondLimit(k.machine, wire.PoolTarget, client.Duration(k.Period))
 		ranAt = k.declare(tx, source)
+		if k.HasAgents {
+			tx.Borrow(source)
+		}
+		if k.HasAgents && k.Setbacks != tx.Setbacks() {
+			k.startOver()
+		}
+		k.Setbacks = tx.Setbacks()
+		next = k.ledger
 		var slots []model.Span
 		slots, next.Listed = k.vouched(int64(source.Period))
 		for _, span := range slots {

@@ -20,6 +20,9 @@ type ledger struct {
 	Outgrown, Targets int
 	// Others allows, without limits, what members with agents have turned out to give.
 	Others []client.Rule
+	// HasAgents says that some members were not fed by the relay, which cannot declare those again. Setbacks is the spool's count of lost archives.
+	HasAgents bool
+	Setbacks  int
 
 	// took is the Took of the latest roster.
 	interval, took int64
@@ -180,6 +183,17 @@ func (l *ledger) noteAbsent(m *member, r Roster, follows bool) {
 		a.Broke, l.changed[m.Name] = a.To, true
 	}
 	a.To = r.From
+}
+
+// startOver forgets what a lost archive knew of the members. The time so far stays a tail, and each listed member must be found again.
+func (l *ledger) startOver() {
+	l.Listed = nil
+	for name, m := range l.members {
+		if m.IsListed {
+			m.Visits = []*visit{{Span: model.Span{From: l.Latest, To: model.Forever}, Seen: l.Latest, Due: l.Latest + l.interval}}
+			l.changed[name] = true
+		}
+	}
 }
 
 // vouched returns the whole slots in which every member is known to the archive, and the listed time that remains.

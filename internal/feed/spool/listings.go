@@ -113,6 +113,7 @@ func (s *Spool) noteSetback() {
 	s.reviewed, s.mayRefill, s.tellRefusedAt = false, true, time.Time{}
 	s.doubtArchive()
 	s.doubtTakeIns()
+	s.dropBorrowed()
 }
 
 // keepReviewing reviews all the sources that have been declared, at the start and after each sign of a loss, until ctx ends.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // This file serves a caller that knows from rosters when machines are off. Its calls to the archive need [Spool.Forward] to run.
@@ -63,6 +64,36 @@ func (tx *Tx) RestAfter(s *Source, epoch, seq int64, slots model.Span) (int64, i
 	tx.Put(s, epoch, seq, slots.To, math.NaN())
 	return epoch, seq
 }
+
+// Borrow says that a source's marks are true only in an archive that has the machines of other producers too. An archive that has lost
+// anything does not get them again.
+func (tx *Tx) Borrow(source *Source) {
+	if s := tx.spool; !s.isBorrowed(source) {
+		s.state.Borrowed = append(slices.Clip(s.state.Borrowed), source.local)
+	}
+}
+
+func (s *Spool) isBorrowed(source *Source) bool {
+	return slices.Contains(s.state.Borrowed, source.local)
+}
+
+// dropBorrowed gives up the unsent marks of those sources. Each begins a new epoch, since a mark speaks for all of its epoch.
+func (s *Spool) dropBorrowed() {
+	for i := 0; i < len(s.state.Borrowed); i++ {
+		source := s.byName[name{s.state.Borrowed[i], wire.PoolTarget}]
+		if source == nil {
+			continue
+		}
+		if source.waiting > 0 {
+			source.voids = append(slices.Clip(source.voids), void{s.nextID, span{0, math.MaxInt64}})
+		}
+		source.Restart(source.Next)
+		s.unsaved[source] = true
+	}
+}
+
+// Setbacks counts the times that the archive has been found to be another, or to have gone back.
+func (tx *Tx) Setbacks() int { return tx.spool.state.Setbacks }
 
 // listing returns a declarer that only lists machines, in the archive that the spool feeds.
 func (s *Spool) listing(ctx context.Context) (*declarer, error) {

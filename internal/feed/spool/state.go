@@ -23,8 +23,10 @@ type state struct {
 	// Board is the hash of the last [Config.Board] that was known.
 	Board string `json:"board,omitempty"`
 	// Setbacks counts the signs that the archive has gone back, or that another has taken its place.
-	Setbacks int   `json:"setbacks,omitzero"`
-	Doubted  doubt `json:"doubted,omitzero"`
+	Setbacks int `json:"setbacks,omitzero"`
+	// Borrowed has the machines whose marks rest on what others have declared; see [Tx.Borrow].
+	Borrowed []string `json:"borrowed,omitzero"`
+	Doubted  doubt    `json:"doubted,omitzero"`
 	// Redeclared is the archive's time when a machine was last found to be declared otherwise; see redeclared.go.
 	Redeclared int64 `json:"redeclared,omitzero"`
 	// Unwanted has, by metric, the time in which the caller did not have a stream that the spool has fed.

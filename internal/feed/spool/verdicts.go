@@ -68,7 +68,7 @@ func (s *Spool) savedOf(l *loan) *acknowledged {
 		}
 	}
 	for i, entries := range l.marks {
-		if entries != nil && s.sources[entries[0].source] != nil {
+		if entries != nil && s.sources[entries[0].source] != nil && !s.isBorrowed(s.sources[entries[0].source]) {
 			saved.addMark(s.sources[entries[0].source], &l.write.Marks[i])
 		}
 	}
