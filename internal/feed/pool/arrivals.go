@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -128,7 +129,7 @@ func (k *Keeper) countedFrom(v *visit, terms []client.Machine, standing Standing
 	if len(has) == 0 || lacksOne && !k.hasHadTime(v, standing, now) {
 		return model.Forever
 	}
-	if !standing.IsFed {
+	if !standing.IsFed && !spool.IsRelayed(term) {
 		k.HasAgents = true
 		k.learn(term)
 	}

@@ -15,6 +15,9 @@ import (
 
 // This file serves a caller that knows from rosters when machines are off. Its calls to the archive need [Spool.Forward] to run.
 
+// IsRelayed tells whether a relay has declared a term.
+func IsRelayed(term *client.Machine) bool { return term.Feeder == relayFeeder }
+
 // Labels returns [Config.Labels].
 func (s *Spool) Labels() map[string]string { return s.cfg.Labels }
 
