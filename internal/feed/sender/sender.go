@@ -41,7 +41,7 @@ type State struct {
 	Filtering      Filtering
 	// Lossy has the recorded metrics whose rules merge series or take labels off, each with the labels that its rule names as lost.
 	Lossy map[string]Loss
-	// Clock is that of the first reply, and Listed that of the one with the targets.
+	// Clock has the times of the first reply, and Listed those of the reply with the targets.
 	Clock, Listed Clock
 	Discovery     Discovery
 }
