@@ -15,37 +15,49 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/api/promapi"
 	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // shortForm is the size of the longest body that is read before its request has any memory.
 const shortForm = 4 << 10
 
-// The replies to a question of a flood, which has many for each answer.
-var refusalText, prometheusRefusalText = mustSpell(wire.ErrorBody{Error: query.Overloaded()}), mustSpell(promapi.ErrorBody(query.Overloaded()))
+// refusal is the reply to a question of a flood, which has many for each answer.
+type refusal struct {
+	// keeping and closing are whole replies, which leave their connection open and end it.
+	body, keeping, closing []byte
+}
 
-func mustSpell(document any) []byte {
-	text, err := json.Marshal(document, replyOptions)
+var ownRefusal, prometheusRefusal = mustSpell(wire.ErrorBody{Error: query.Overloaded()}), mustSpell(promapi.ErrorBody(query.Overloaded()))
+
+func mustSpell(document any) *refusal {
+	body, err := json.Marshal(document, replyOptions)
 	if err != nil {
 		panic(err) // the documents are constant
 	}
-	return append(text, '\n')
+	body = append(body, '\n')
+	const format = "HTTP/1.1 429 Too Many Requests\r\n%sRetry-After: 1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+	return &refusal{body, fmt.Appendf(nil, format, "", len(body), body), fmt.Appendf(nil, format, "Connection: close\r\n", len(body), body)}
 }
 
-// turnAway refuses a question for which a crowded node has no place, before anything is spent on it. Otherwise it
-// notes what gives the question its place.
-func (s *server) turnAway(w *responseWriter, r *http.Request) (refused bool) {
-	form, peeked := peekForm(r)
-	w.request.Rule = isRule(r.URL.Path, r.Header, r.URL.RawQuery+"&"+form, peeked)
+// screen notes what gives a question its place, and tells whether a crowded node has none for it.
+func (s *server) screen(r *http.Request, question *sched.Request, form string, peeked bool) (refused bool) {
+	question.Rule = isRule(r.URL.Path, r.Header, r.URL.RawQuery+"&"+form, peeked)
 	if peeked {
-		w.request.Question = maphash.Comparable(hostSeed, [3]string{w.request.User, r.RequestURI, form})
+		question.Question = maphash.Comparable(hostSeed, [3]string{question.User, r.RequestURI, form})
 	}
-	began := time.Now()
-	if s.Queries.Screen(r.Context(), w.request) == nil {
+	if s.Queries.Screen(r.Context(), *question) == nil {
 		return false
 	}
-	if s.Excess.Note(hostOf(r)) && !s.Excess.holdBack(r.Context(), began) {
-		w.Header().Set("Connection", "close")
+	s.Excess.pay(r.Context(), hostOf(r))
+	return true
+}
+
+// turnAway refuses a question for which a crowded node has no place, before anything is spent on it.
+func (s *server) turnAway(w *responseWriter, r *http.Request) (refused bool) {
+	form, peeked := peekForm(r)
+	if !s.screen(r, &w.request, form, peeked) {
+		return false
 	}
 	if !peeked { // the client may still be sending
 		s.fail(w, r, query.Overloaded())
@@ -53,15 +65,15 @@ func (s *server) turnAway(w *responseWriter, r *http.Request) (refused bool) {
 	}
 	w.Header()["Retry-After"], w.Header()["Content-Type"] = []string{"1"}, []string{"application/json"}
 	w.WriteHeader(http.StatusTooManyRequests)
-	_, _ = w.Write(refusalAt(r.URL.Path)) // nobody is left to tell
+	_, _ = w.Write(refusalAt(r.URL.Path).body) // nobody is left to tell
 	return true
 }
 
-func refusalAt(path string) []byte {
+func refusalAt(path string) *refusal {
 	if !strings.HasPrefix(path, "/v1/") && promapi.Serves(path) {
-		return prometheusRefusalText
+		return prometheusRefusal
 	}
-	return refusalText
+	return ownRefusal
 }
 
 // RefuseUnread returns a whole reply of 429 if a connection begins with a dashboard's question, and otherwise nil.
@@ -74,8 +86,7 @@ func RefuseUnread(first []byte) []byte {
 	if !whole || !ranged || strings.Contains(head, "\nFromalert: true") || isRule(path, nil, parameters+"&"+form, true) {
 		return nil
 	}
-	const format = "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\nRetry-After: 1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
-	return fmt.Appendf(nil, format, len(refusalAt(path)), refusalAt(path))
+	return refusalAt(path).closing
 }
 
 // isRule tells rules and polls from dashboards, which may come with the same token: they ask about one instant or one

@@ -10,19 +10,14 @@ import (
 )
 
 // affordedEachCore is how many refusals a second take a quarter to a half of a core.
-const affordedEachCore = 6000
-
-// keptEachCore connections are enough to bring a swamped node its questions. Each further one would bring a refusal a second.
-const keptEachCore = 256
+const affordedEachCore = 20000
 
 // swampedPause holds back each refusal of a node that is swamped, so that the connection brings no more questions meanwhile.
-const swampedPause = time.Second
+const swampedPause = 100 * time.Millisecond
 
 // Excess tells when refusals alone would crowd out answers and writes. It is safe for concurrent use.
 type Excess struct {
 	price time.Duration // of a refusal, where a second has one second to spend
-	// kept has a place for each connection that outlasts a refusal which is held back.
-	kept chan struct{}
 
 	mu sync.Mutex
 	// paidUntil is when the refusals so far are paid for.
@@ -36,7 +31,7 @@ const mostCredit, mostDebt = 500 * time.Millisecond, 900 * time.Millisecond
 
 // NewExcess returns the meter of refusals for a node with so many cores.
 func NewExcess(cores int) *Excess {
-	return &Excess{price: time.Second / time.Duration(affordedEachCore*cores), kept: make(chan struct{}, keptEachCore*cores)}
+	return &Excess{price: time.Second / time.Duration(affordedEachCore*cores)}
 }
 
 func (e *Excess) place(host string) *time.Time {
@@ -80,14 +75,9 @@ func (e *Excess) Swamped() bool {
 	return time.Until(e.paidUntil) > mostCredit
 }
 
-// holdBack delays the refusal of a question that came at some time, and tells whether its connection may stay open.
-func (e *Excess) holdBack(ctx context.Context, came time.Time) (keep bool) {
-	select {
-	case e.kept <- struct{}{}:
-		defer func() { <-e.kept }()
-		_ = sleep.Until(ctx, came.Add(swampedPause)) // it is refused either way
-		return true
-	default:
-		return false
+// pay counts the refusal of a host's question. A swamped node holds that back, so that the connection brings no more meanwhile.
+func (e *Excess) pay(ctx context.Context, host string) {
+	if e.Note(host) {
+		_ = sleep.For(ctx, swampedPause) // it is refused either way
 	}
 }

@@ -53,6 +53,7 @@ func (s *server) handler(path string, m methods) http.Handler {
 		if err == nil && found.need == reader {
 			w.question = s.Ledger.Begin(w.request.User)
 			if s.Queries.Crowded() && s.turnAway(w, r) {
+				s.noteRefusal(r, measure)
 				return
 			}
 		}

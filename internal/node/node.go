@@ -122,7 +122,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	tellProgress(n.http)
 	n.connections.part(n.http)
-	n.spawn(func() error { return n.http.Serve(clients) })
+	n.spawn(func() error { return serveLines(n.http, clients) })
 	n.spawn(n.run)
 	n.spawn(n.logReadiness)
 	n.spawn(n.logWarnings)
@@ -228,7 +228,7 @@ func (n *Node) assemble() (err error) {
 			return localuser.WithCaller(withDistance(withGathering(ctx, c), c), c)
 		},
 		ConnState:         n.connections.track,
-		ReadHeaderTimeout: 10 * time.Second,
+		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       2 * time.Minute,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
