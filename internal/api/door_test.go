@@ -58,7 +58,7 @@ func TestAPeekedFormReadsAsItWouldHave(t *testing.T) {
 }
 
 func TestOnlyRefusalsBeyondTheAffordedRateSwampANode(t *testing.T) {
-	for perSecond, want := range map[time.Duration]bool{affordedEachCore: false, 4 * affordedEachCore: true} {
+	for perSecond, want := range map[time.Duration]bool{refusalsEachCore: false, 4 * refusalsEachCore: true} {
 		synctest.Test(t, func(t *testing.T) {
 			e := NewExcess(2)
 			for range perSecond {
@@ -74,4 +74,16 @@ func TestOnlyRefusalsBeyondTheAffordedRateSwampANode(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFloodsConnectionsSwampANodeAndHoldNoRefusalBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := NewExcess(1)
+		for range connectionsEachCore {
+			e.NoteConnection()
+		}
+		if !e.Swamped() || e.Note("flooder") {
+			t.Errorf("it is swamped: %v, and holds refusals back: %v", e.Swamped(), e.Note("flooder"))
+		}
+	})
 }

@@ -9,56 +9,68 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
-// affordedEachCore is how many refusals a second take a quarter to a half of a core.
-const affordedEachCore = 20000
+// So many refusals a second, or so many new connections of a flood, take about half a core.
+const refusalsEachCore, connectionsEachCore = 20000, 3000
 
-// swampedPause holds back each refusal of a node that is swamped, so that the connection brings no more questions meanwhile.
-const swampedPause = 100 * time.Millisecond
+// refusalPause holds back each refusal beyond those, so that its connection brings no more questions meanwhile.
+const refusalPause = 100 * time.Millisecond
 
-// Excess tells when refusals alone would crowd out answers and writes. It is safe for concurrent use.
+// Excess tells when a flood alone would crowd out answers and writes. It is safe for concurrent use.
 type Excess struct {
-	price time.Duration // of a refusal, where a second has one second to spend
-
 	mu sync.Mutex
-	// paidUntil is when the refusals so far are paid for.
-	paidUntil time.Time
+	// Connections have a budget of their own. If they held refusals back, clients would open yet more of them.
+	refusals, connections budget
 	// refusedAt has when each host was last refused. If two hosts share a place, one's flood costs the other new connections too.
 	refusedAt [1024]time.Time
 }
 
-// The node is swamped while it is in debt by over mostCredit. It owes at most mostDebt.
+// budget has one second to spend in each second.
+type budget struct {
+	price     time.Duration
+	paidUntil time.Time
+}
+
+// A budget is overdrawn while it is in debt by over mostCredit. It owes at most mostDebt.
 const mostCredit, mostDebt = 500 * time.Millisecond, 900 * time.Millisecond
 
-// NewExcess returns the meter of refusals for a node with so many cores.
+func (b *budget) charge(now time.Time) {
+	b.paidUntil = now.Add(min(max(b.paidUntil.Sub(now), 0)+b.price, mostDebt))
+}
+
+func (b *budget) overdrawn(now time.Time) bool { return b.paidUntil.Sub(now) > mostCredit }
+
+// NewExcess returns the meter of floods for a node with so many cores.
 func NewExcess(cores int) *Excess {
-	return &Excess{price: time.Second / time.Duration(affordedEachCore*cores)}
+	each := time.Second / time.Duration(cores)
+	return &Excess{refusals: budget{price: each / refusalsEachCore}, connections: budget{price: each / connectionsEachCore}}
 }
 
 func (e *Excess) place(host string) *time.Time {
 	return &e.refusedAt[maphash.String(hostSeed, host)%uint64(len(e.refusedAt))]
 }
 
-// Note counts a refusal of a host, and tells whether the node is swamped.
-func (e *Excess) Note(host string) (swamped bool) {
+// Note counts a refusal of a host, and tells whether the node makes more than it can afford.
+func (e *Excess) Note(host string) (tooMany bool) {
 	now := time.Now()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	*e.place(host) = now
-	return e.charge(now)
+	e.refusals.charge(now)
+	return e.refusals.overdrawn(now)
 }
 
-// NoteConnection counts a new connection of a host that is being refused, which costs at least as much as a refusal.
-// A node that such connections slow down might otherwise never refuse enough to count as swamped.
+// pay counts the refusal of a host's question, and holds it back if the node makes too many.
+func (e *Excess) pay(ctx context.Context, host string) {
+	if e.Note(host) {
+		_ = sleep.For(ctx, refusalPause) // it is refused either way
+	}
+}
+
+// NoteConnection counts a new connection of a host that is being refused.
 func (e *Excess) NoteConnection() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.charge(time.Now())
-}
-
-func (e *Excess) charge(now time.Time) (swamped bool) {
-	debt := min(max(e.paidUntil.Sub(now), 0)+e.price, mostDebt)
-	e.paidUntil = now.Add(debt)
-	return debt > mostCredit
+	e.connections.charge(time.Now())
 }
 
 // HasRefused tells whether the node has refused a host within the last second.
@@ -68,16 +80,10 @@ func (e *Excess) HasRefused(host string) bool {
 	return time.Since(*e.place(host)) < time.Second
 }
 
-// Swamped tells whether the node has lately refused more than it can afford.
+// Swamped tells whether the node has lately had more refusals, or more of a flood's connections, than it can afford.
 func (e *Excess) Swamped() bool {
+	now := time.Now()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return time.Until(e.paidUntil) > mostCredit
-}
-
-// pay counts the refusal of a host's question. A swamped node holds that back, so that the connection brings no more meanwhile.
-func (e *Excess) pay(ctx context.Context, host string) {
-	if e.Note(host) {
-		_ = sleep.For(ctx, swampedPause) // it is refused either way
-	}
+	return e.refusals.overdrawn(now) || e.connections.overdrawn(now)
 }

@@ -33,8 +33,8 @@ const (
 	maxWaitingHandshakes = 16384
 	// crowdedPause lengthens a turn while the node has live writes enough from those that it let in.
 	crowdedPause = 4 * time.Millisecond
-	// floodHandshakesEachCore is how many a second, for the addresses of a flood, take about a tenth of a core.
-	floodHandshakesEachCore = 150
+	// floodHandshakesEachCore is how many a second, for the addresses of a flood, take about a sixth of a core.
+	floodHandshakesEachCore = 500
 	// A producer that makes up to fewWrites a second is in no hurry.
 	fewWrites = 2
 	// handshakeTimeout bounds the rest of a handshake that has waited.

@@ -102,8 +102,8 @@ func (p *porch) detains(conn net.Conn) bool {
 	if !p.excess.HasRefused(host) {
 		return false
 	}
+	p.excess.NoteConnection()
 	if !p.hasEnough() {
-		p.excess.NoteConnection()
 		return false
 	}
 	p.places <- struct{}{}

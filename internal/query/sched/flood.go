@@ -83,7 +83,9 @@ func (g *gate) findFloods(now time.Time, arriving int) {
 		}
 		full := d.full
 		d.surplus, d.full = 0, false
-		if d.growing >= reviewsInARow && (full || float64(l.waiting+arriving-burst) > d.letIn.at(now)) {
+		// Those outside would be refused if they came in, and meanwhile their handshakes take the cores.
+		overrun := d.growing > 0 && arriving > g.places/2
+		if overrun || d.growing >= reviewsInARow && (full || float64(l.waiting+arriving-burst) > d.letIn.at(now)) {
 			g.beginFlood(l.blame())
 		}
 	}

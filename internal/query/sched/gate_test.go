@@ -364,3 +364,30 @@ func TestAStallBelowTheCapacityRefusesNothing(t *testing.T) {
 		t.Errorf("%+v", *busy)
 	}
 }
+
+func TestACrowdThatWaitsForConnectionsIsAFloodAtTheFirstReview(t *testing.T) {
+	for arriving, want := range map[int]bool{placesEachCore / 2: false, placesEachCore/2 + 1: true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(1)
+			defer s.Close()
+			s.CountArriving(func() int { return arriving })
+			ctx, stop := context.WithTimeout(t.Context(), 2*reviewEvery)
+			defer stop()
+			var asking sync.WaitGroup
+			for i := range smallSlots {
+				asking.Go(func() {
+					ctx, ticket := s.Begin(ctx, Request{User: manyUsers(i)})
+					defer ticket.Done()
+					_ = Admit(ctx, 0) // the queue is looked at below
+					<-ctx.Done()
+				})
+			}
+			time.Sleep(reviewEvery + time.Millisecond)
+			if refused := s.Waiting() == 0; refused != want {
+				t.Errorf("with %d outside, the queue is refused: %v", arriving, refused)
+			}
+			asking.Wait()
+			time.Sleep(2 * reviewsInARow * reviewEvery)
+		})
+	}
+}
