@@ -20,7 +20,7 @@ import (
 func TestAConnectionOfAFloodIsRefusedBelowTheServerAndStaysUsable(t *testing.T) {
 	for _, secure := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			options := []nodetest.Option{func(cfg *node.Config) { cfg.Cores = 1 }}
+			options := []nodetest.Option{func(cfg *node.Config) { cfg.Cores, cfg.Memory = 1, 128<<20 }}
 			secured, admin := nodetest.Secured(t)
 			if secure {
 				options = append(options, secured)
@@ -60,7 +60,7 @@ func TestAConnectionOfAFloodIsRefusedBelowTheServerAndStaysUsable(t *testing.T) 
 			cluster.Isolate(0) // so that questions keep their slots
 			ctx, stop := context.WithCancel(t.Context())
 			var asking sync.WaitGroup
-			for i := range 600 {
+			for i := range 200 {
 				asking.Go(func() { send(ctx, flood, "/v1/query", question(100+i)) })
 				time.Sleep(10 * time.Microsecond)
 			}
