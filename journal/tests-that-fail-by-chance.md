@@ -98,3 +98,8 @@ Which of the two happened is not known. The script sends the same waits, and mor
 ## Scripts that depend on timing
 
 Each of the seven that are marked `racy` showed its bug, for its stated reason, in 8 runs of 8 on a busy host.
+
+## Just after midnight
+
+The packages that read the clock were run once with `time.Now` shifted to five seconds past midnight, by an overlay of the standard library. Tests that drive other programs cannot pass that way, and say nothing.
+`TestTheLiveLaneTakesOnlyWhatANodeTakesAsLive` failed in the day's first minute: midnight cuts a run in two, and it looked for the newest reading in the first. It now counts all the runs.

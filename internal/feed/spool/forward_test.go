@@ -38,8 +38,9 @@ func TestTheLiveLaneTakesOnlyWhatANodeTakesAsLive(t *testing.T) {
 			}
 		}
 		live := taken(t, s, client.Live)
-		if run := live.Runs[0]; run.Times[0] < began.Add(-2*time.Minute).UnixMilli() || run.Seq+int64(len(run.Values))-1 != slots {
-			t.Fatalf("the live lane took %+v", run)
+		oldest := live.Runs[0] // midnight cuts a run in two
+		if oldest.Times[0] < began.Add(-2*time.Minute).UnixMilli() || oldest.Seq+int64(live.Readings())-1 != slots {
+			t.Fatalf("the live lane took %+v", live.Runs)
 		}
 		if err := live.Done(client.WriteResult{}); err != nil {
 			t.Fatal(err)
