@@ -46,7 +46,7 @@ Rules 1 to 10 are for safety, and 11 and 12 for serving again. Rule 10 is the wa
 | cluster | Three and a witness: a fact, an entry, a wipe, an old disk and any number of power cuts | 1,047,456 |
 | | A move among four; among six (`-large`; without wipes by default) | 750,297; 4,036,430 |
 | | Five voters among six (the same) | 5,418,612 |
-| drills | A power cut with a dead node, with an empty disk, or in stages; power that returns in stages; a host that dies while a pod moves; a death during a reboot | up to 1,364,550 each |
+| drills | A power cut with a dead node, with an empty disk, or in stages; power that returns in stages; a host that dies while a pod moves; a death during a reboot | up to 272,910 each |
 
 Each drill runs on six nodes and on three with a witness, with every node in each role. Every run ends with the shard and the inventory serving. On three nodes without witnesses, each drill has a run that stops.
 The model has no clock, so it says nothing of how long this takes.

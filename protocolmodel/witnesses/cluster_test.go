@@ -2,6 +2,7 @@ package witnesses
 
 import (
 	"flag"
+	"slices"
 	"testing"
 )
 
@@ -59,12 +60,13 @@ var scripts = []struct {
 // play tries every node in each role, and returns the first failure.
 func (m drill) play(l layout, stages script) (all result) {
 	m.clusterModel = clusterModel{layout: l, saves: true, commits: true}
-	for first := range l.nodes.size() {
-		for dead := range l.nodes.size() {
-			if first == dead {
+	for dead := range l.nodes.size() {
+		for first := range l.nodes.size() {
+			next := stages(l.nodes, only(first), only(dead))
+			if first == dead || slices.Equal(next, m.stages) {
 				continue
 			}
-			m.stages = stages(l.nodes, only(first), only(dead))
+			m.stages = next
 			r := explore(m, drillState{clusterState: m.first()})
 			if r.violation != "" {
 				return r
