@@ -40,6 +40,8 @@ type Node interface {
 	AwaitMember(ctx context.Context, patience time.Duration) error
 	// Ready returns nil if the node may vote and answer for all its shards. It never waits.
 	Ready() error
+	// Refusal returns why the node and some other will not work together although both run, or nil. It never waits.
+	Refusal() error
 	// Cluster asks every node how it is doing.
 	Cluster(ctx context.Context) *wire.Cluster
 	// Usage asks every node who has asked it lately.

@@ -116,6 +116,7 @@ func (s *server) fail(w *responseWriter, r *http.Request, err error) {
 		s.Logger.Error("a request failed", "path", r.URL.Path, "error", err)
 		e = wire.Errorf(http.StatusInternalServerError, wire.CodeInternal, "%v: see this node's log", err)
 	}
+	e = s.withRefusal(e)
 	if e.Temporary() {
 		w.Header().Set("Retry-After", strconv.Itoa(max(1, int(e.RetryAfter.Round(time.Second).Seconds()))))
 	}

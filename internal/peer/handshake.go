@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -132,7 +133,7 @@ func (t *Transport) dial(ctx context.Context, node, address, purpose string) (_ 
 	}
 	if err != nil {
 		raw.Close()
-		return nil, theirs, err
+		return nil, theirs, cmp.Or(certificateRefusal(err), err)
 	}
 	return socket, theirs, nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 )
 
 // Trust says what TLS alone cannot about the peers' certificates.
@@ -18,6 +19,35 @@ type Trust interface {
 }
 
 var errDistrusted = errors.New("the connection was made under a CA that is no longer trusted")
+
+// alertBadCertificate is the text of the alert with which TLS refuses a certificate. Its type is not exported.
+const alertBadCertificate = "tls: bad certificate"
+
+// certificateRefusal names the cause and the mend if a dial has failed on either end's certificate, and is nil otherwise.
+func certificateRefusal(err error) error {
+	alert, isAlert := errors.AsType[*net.OpError](err)
+	if isAlert && alert.Op == "remote error" && alert.Err.Error() == alertBadCertificate {
+		return refusal("it refuses this node's certificate; check that this node's node.pem has not expired, " +
+			"that both are of one CA, and that both clocks are right")
+	}
+	unverified, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	if !isUnverified {
+		return nil
+	}
+	invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](unverified.Err)
+	switch {
+	case !isInvalid || invalid.Reason != x509.Expired:
+		return refusal("its certificate is not that of a node under a CA that this node trusts; " +
+			"check its address, and that both have a node.pem from the same lacuna init")
+	case time.Now().Before(invalid.Cert.NotBefore):
+		return refusal(fmt.Sprintf("its certificate is not valid until %s; check the clocks of this node and of the machine that ran lacuna init",
+			invalid.Cert.NotBefore.Format(time.RFC3339)))
+	case invalid.Cert.IsCA:
+		return refusal(fmt.Sprintf("the CA of its certificate expired on %s; replace it with lacuna init --change-ca", invalid.Cert.NotAfter.Format(time.DateOnly)))
+	}
+	return refusal(fmt.Sprintf("its certificate expired on %s; run lacuna init again, and hand out the new node.pem",
+		invalid.Cert.NotAfter.Format(time.DateOnly)))
+}
 
 // trusted is a connection that ends once a CA is dropped, or its key revoked. TLS checks a certificate only in the
 // handshake, so whoever has such a key could otherwise stay for good. Nodes simply connect again.

@@ -135,6 +135,18 @@ func (c *Credentials) Expiry() time.Time {
 	return slices.MinFunc([]time.Time{i.certificate.Leaf.NotAfter, i.authorities[0].NotAfter}, time.Time.Compare)
 }
 
+// Expired returns an error that names the mend if the node's certificate, or its CA, has ended by some time.
+func (c *Credentials) Expired(now time.Time) error {
+	ca, expiry := c.file.Get().authorities[0], c.Expiry()
+	switch {
+	case now.After(ca.NotAfter):
+		return fmt.Errorf("the CA expired on %s; replace it with lacuna init --change-ca", ca.NotAfter.Format(time.DateOnly))
+	case now.After(expiry):
+		return fmt.Errorf("%s expired on %s; run lacuna init again, and hand out the new file", NodeFile, expiry.Format(time.DateOnly))
+	}
+	return nil
+}
+
 // expiryWarning is how long before its certificate ends a node says so.
 const expiryWarning = 60 * 24 * time.Hour
 
@@ -144,6 +156,8 @@ func (c *Credentials) Trouble(now time.Time) error {
 	switch ca, err := i.authorities[0], c.file.Err(); {
 	case err != nil:
 		return err
+	case now.After(expiry):
+		return c.Expired(now)
 	case i.switched:
 		return fmt.Errorf("%s is at the step switch; once every node is, run lacuna init --change-ca drop", NodeFile)
 	case len(i.authorities) > 1:
