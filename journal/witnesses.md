@@ -33,7 +33,7 @@ Rules 1 to 10 are for safety, and 11 and 12 for serving again. Rule 10 is the wa
 
 ## What was checked
 
-`go -C protocolmodel test ./witnesses -v` prints every count and counterexample, in about 20 s of processor time. `-large` adds the cases that are marked. The search compares whole states, on one thread, so every run is the same.
+`go -C protocolmodel test ./witnesses -v` prints every count and counterexample, in about 22 s of processor time. `-large` adds the cases that are marked. The search compares whole states, on one thread, so every run is the same.
 
 | model | case | states |
 |---|---|---|
