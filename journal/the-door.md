@@ -90,10 +90,83 @@ Six nodes on four cores, with 2,000 machines, lost a zone under 400 questions a 
 Conflicting writes through two nodes took 0.01 s on a sound cluster, and **3.3 s** just after the third was frozen. Further pairs took up to 1.9 s straight after that, and other writes 0.02 s throughout. Each pair got one 200 and one 422.
 The first wait is the 3 s of silence that [rule 18](../docs/internals/replication.md) asks for, so a node that is killed meanwhile fails such a write. Nothing was changed.
 
+## Refusing below the HTTP server
+
+The runs above answered half to two thirds of the capacity at 5 times. We measured the parts again, with `perf` on the nodes' core, while one node made 7,800 refusals a second.
+
+| on a kept connection, without TLS | µs |
+|---|---|
+| the kernel's read and write, with loopback's delivery to the client | 15 |
+| parsing 5; the gate and the memory of refusals 4; the ledger, the asker's name and the rest 7 | 16 |
+| **a refusal by the connection's line** | **31** |
+| one through `net/http`, as measured above | 75 to 100 |
+
+A *line* is a connection above TLS. Once the handler has refused one of its questions, it looks at what arrives between two requests. If that is exactly one request with the same token, method and path,
+it asks the gate, and writes a constant reply. So the checks of access are not repeated, and no goroutine, timer or context is made. All else goes to the server untouched.
+
+The roofline, as shares of the capacity at 5 and 10 times, by the formula above:
+
+| the client | its least cost, µs | answers of 0.57 ms | of 1.7 ms |
+|---|---|---|---|
+| keeps its connections: the kernel alone | 15 | 89%; 76% | 96%; 92% |
+| the same, as built | 31 | 77%; 48% | 93%; 83% |
+| dials for each try, and is turned away unread | 48 | 63%; 17% | 88%; 74% |
+| dials for each try, and gets a 429 through TLS | about 300, an estimate | nothing | 14%; nothing |
+| retries at once for 10 s | none, if it is left unread | all, and late | all, and late |
+
+**So 90% with prompt answers needs an answer that costs 45 refusals at 5 times, and 90 at 10 times.** The cheapest questions cannot meet it in any design that replies.
+A client that retries at once keeps 40 s of work in flight at 5 times. A node cannot tell a first try from a later one without paying for its connection, so those answers are late.
+
+The rig was that above, with stages of 5 s, Go's transport without a limit on connections, and live writes and rules from a process of their own. The questions were grouped by rack, at 1.2 to 2 ms each, since the generator could not offer 10 times the cheaper ones.
+The capacity is that of a closed loop just before each run. The host had a load of 130 to 250, and that loop varied by a third, which is how shares came to over 100%. Old and new ran in turn. Answers were counted and not checked.
+
+| share of the capacity that is answered (of those, within 250 ms) | before | after |
+|---|---|---|
+| 5 times, TLS | 51% (5%); 75% (98%); 93% (85%) | 87% (97%); 82% (94%); 120% (100%) |
+| 5 times, no TLS | 79% (100%) | 93% (100%) |
+| 10 times, no TLS | 42% (0%); not normal within 5 s | 107% (91%); normal at once. An earlier build gave 80% (90%) |
+| 10 times, TLS | 60% (0%); not normal within 5 s | 59% (0%); 71% (0%); normal after 2 and 1 s |
+| 5 times, TLS, a connection for each try, retried without end | not run | 99% (0%) of a capacity that includes handshakes, on an earlier build; not normal within 5 s |
+| the same on kept connections | not run | 42% (0%), with the generator 2 s late; not normal within 5 s |
+
+No peer was lost and no live write failed in these. The slowest write took 0.6 s with TLS, and 2.4 s without it at 10 times. Up to 2 of 98 rules failed, before and after.
+
+`lacuna bench overload` ran once with stages of 3 s at 2 and 5 times, with 2,000 machines, and with three nodes and the askers all on the same four cores. It lost no peer, no write failed, and 5,673 answers were checked.
+It answered 86% and 113% of its capacity, none promptly, and did not recover from 5 times in 6 s. It sent its questions up to 6.4 s late, so its waits say little. With one core for the askers it did not finish.
+
+| change | what it did by itself, in one run each |
+|---|---|
+| The line, with the budget raised from 6,000 refusals to 20,000, and no connection closed for being refused | Answers of 0.57 ms, 5 times, no TLS: from 49% (13% prompt, 7,700 dials a second) to 71% (all prompt, no dials). A shorter run under a profiler gave 18% |
+| A flood at the first review, if handshakes wait for half the places | With TLS the first refusal came within 0.5 s in place of 1 to 1.5, and the dials ended a second sooner |
+| 500 handshakes a second for a flood, in place of 150 | TLS at 10 times: from 48% to 57%. A client that keeps its connections stops dialling only once it has enough |
+| A budget of its own for connections | TLS at 10 times: from 57% to 71%. Dials had overdrawn the common budget, which held refusals back, which caused more dials |
+| Pacing every asker's handshakes while questions wait | 33% against 47%, and no recovery. Not kept |
+
+**Not reading, or not accepting, is no cure.** Go's transport, which Grafana uses, dials for each request that finds no idle connection, so a question that is left unread becomes a dial.
+A socket filter could drop a flood's SYNs for nothing, but it knows only the address. Producers behind the same balancer, or on the same host, would be kept out with it. It was not built.
+
+We took several collapses for the node's that were the generator's: above about 6,000 dials a second it filled its three cores, and live writes that shared its process failed with it. In a process of their own, none failed.
+
+## An agent's write
+
+`lacuna sim agents` wrote through TLS to nodes that shared four cores with it, with their data in memory. The figures are the nodes' processor time in the writes' quarter of one period, less that of as many idle seconds. Each is one run.
+
+| | idle, cores | ms a write | median wait, ms |
+|---|---|---|---|
+| 3 nodes, 9,000 agents | 0.13 | 0.44 | not comparable: it includes their start |
+| 12 nodes, 6,000 agents | 0.55 | 1.4 | 43 |
+| the same, with [the beat](quiet-day.md) from 25 writes a second in place of 100 | 0.48 | 1.2 | 55 |
+
+The last gain is little more than the difference between the idle nodes, and costs 12 ms, so it was not kept. **The goals of 0.25 ms on 3 nodes and 0.5 on 24 are missed.**
+On three nodes the profile is flat: HTTP with its handler takes 29% of a period, Go's scheduler 21%, the replicas 19% and the inventory's Raft 11%.
+
+A write that shares nothing is eight packets between nodes, and 24 nodes have 552 directed links. At 5,300 writes a second a link has 1.5 messages in a beat, of three or four steps that follow each other, so few can share a packet.
+At 15 µs a packet the kernel alone takes 0.12 ms. The 1.4 ms that we measured would be 0.17 for each, if all of it went with the packets: we infer that waking a node for each is most of that. Fewer links would help, as [cells](scaling.md) give, and so would agents that write to a replica of their own shard. Neither was tried here, and the mass return was not measured again.
+
 ## What is left
 
-- At 5 times a node has two states, and a hiccup can tip it into the worse one, in which every question dials.
-- With TLS, clients that open connections without limit get late answers from about 3 times on, and a rule on a new connection is turned away with the dashboards.
+- With TLS at 10 times, a client without a limit on its connections keeps dialling, and its answers are late.
+- With TLS, a rule on a new connection from a flood's address is turned away with the dashboards.
 - A client that retries at once, without a limit on its connections, keeps a node busy for as long as its patience lasts.
-- The scheduler, the listener and the door have about 2,270 lines, where the first two had 1,580.
+- The scheduler, the listener and the door have about 2,270 lines, where the first two had 1,580. Lines added about 200 more.
 - The model of the storm's wide questions ran only by a flag, took minutes, and assumed costs that no longer hold. It is deleted.

@@ -63,7 +63,7 @@ func (c *line) Read(p []byte) (int, error) {
 			return n, nil
 		}
 		c.counted.head.Store(0)
-		_, err = c.Conn.Write(refusal)
+		_, err = c.Write(refusal)
 		if err != nil {
 			return 0, io.EOF
 		}
