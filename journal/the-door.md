@@ -161,7 +161,7 @@ The last gain is little more than the difference between the idle nodes, and cos
 On three nodes the profile is flat: HTTP with its handler takes 29% of a period, Go's scheduler 21%, the replicas 19% and the inventory's Raft 11%.
 
 A write that shares nothing is eight packets between nodes, and 24 nodes have 552 directed links. At 5,300 writes a second a link has 1.5 messages in a beat, of three or four steps that follow each other, so few can share a packet.
-At 15 µs a packet the kernel alone takes 0.12 ms. The 1.4 ms that we measured would be 0.17 for each, if all of it went with the packets: we infer that waking a node for each is most of that. Fewer links would help, as [cells](scaling.md) give, and so would agents that write to a replica of their own shard. Neither was tried here, and the mass return was not measured again.
+At 15 µs a packet the kernel alone takes 0.12 ms. The 1.4 ms that we measured would be 0.17 for each, if all of it went with the packets: we infer that waking a node for each is most of that. Fewer links would help, as cells give, and so would agents that write to a replica of their own shard. Neither was tried here, and the mass return was not measured again.
 
 ## What is left
 
