@@ -94,6 +94,7 @@ The story "a target goes on once its sender shows that its replica label is its 
 
 `largest-requests-spare-nodes.py` opened 1,400 waits and expected the last to be refused. Once that one waited instead. A node need not seat waits in the order in which they were sent, and may refuse some as a flood, which leaves seats free.
 Which of the two happened is not known. The script sends the same waits, and more until one is refused. That refusal must now name the limit on waits, where any 429 did before, and fewer than 1,400 may be seated.
+A second reader agrees, by reading, that this is at least as strict.
 
 ## Scripts that depend on timing
 

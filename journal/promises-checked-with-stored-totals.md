@@ -1,0 +1,69 @@
+# The promises, checked with stored totals and pools
+
+Somebody who wrote none of the code recorded what clients sent and got back at 97d88382, while real nodes failed under load. **No answer had a wrong figure, and no running cluster lost a saved reading.**
+But after a lost cluster, one agent did not send four kept readings again. See [what did not pass](#what-did-not-pass). Later commits are not covered.
+
+## Method
+
+Ten loads ran on three to five nodes, three or four at a time on four cores of a busy host. Each had 40 to 100 s of faults.
+
+- **Two ledgers** hold each answer between the least and the greatest state that the writes allow.
+- **A twin.** A second cluster without faults got every change first, and ran 4fd1e827, which is from before stored totals, families and PromQL on columns. Repeated questions had to give its bytes, straight after each acknowledgement.
+  For the sites without corrections, a script also worked out the true figure. The changes were late readings, terms, voids, retractions, take-backs, ends, histories, holds, intervals, broken limits and expiry.
+- **Real agents and relays,** whose flags changed with and without a link, a copy from a real Prometheus, and a cluster that was lost and restored.
+- **Pools** of a cloud, of an HA pair, of Slurm and of agents, whose members all give one known value.
+
+The faults were kills, stops, reboots, pauses, cut and one-sided links, empty, old and damaged disks, joins and removals, wrong clocks, and 186 files of totals that were damaged, cut, swapped or put back.
+
+| promises | comparisons | violations |
+|---|---|---|
+| saved; once | 300,368; 622,939. The other ledger had 181,095 readings and 5,488 answers | 0 |
+| verdicts; the right source; declarations; late requests | 2,050; 6,385; 2,013; 32 | 0 |
+| honest; bounds; monotonic; narrowing | 38,379; 21,377; 61,288; 61,288 | 0 |
+| never silently wrong; shortened holds | 63; 6,550 | 0 |
+| one fault; declarations go on; recovery and membership | 6,069; 107; 27 | 0 |
+| repeated levels, `over` and availability | 3,117 with the twin, and 467 with the truth | 0 |
+| expressions; sliding ranges; the present; pages | 981; 876; 533; 5 | 5 refusals, below |
+| clocks | 4 wrong clocks and a jump of all, under the other checks | 0 |
+| retention; resets; years | 244; 19,168; 6,334 | 0 |
+| backups and restores | 20,659, and over 9 restores | 0 |
+| agents; changes of their flags | 760; 80,462 | **4**, the same as below |
+| series; scraping; relays | 129,377; 28,182; 100,984 | 0 |
+| kept facts, after a lost cluster | 760 | **4** |
+| import; copy | 299; 186 | 0 |
+| corrections; acting; alerts | 53,336; 23,752; 1,216 | 0 |
+| limits and overload: 1,200 connections of one user, beside 12 of each of two others | 4,502 wide answers, 28 small ones and 28 live writes. The three got 188, 192 and 191 answers | 0 |
+| pools | 895,241, in the second run | 0 |
+| the fifth version's folders, and its upgrade node by node | 3,744 answers with a twin of that version, and 991 with those from before. Its agents, relays and backups ran throughout | 0 |
+
+**The checks can fail.** All 171 errors that were planted in the records were caught: 143 of 49 kinds in the ledgers, and 28 of 14 kinds for producers. So were 303 changed figures in repeated questions.
+A build whose stored totals had neither holes nor parts in their proof gave 443 violations in 40 s.
+
+**Not reached:** a missing sync, full or hung disks, a midnight, tightness beyond the first ledger's, S3 and prunes, revoked keys and sites' tokens, clones, replacements, quotas of series, vmagent, and nodes without AVX2.
+
+## What did not pass
+
+| what | verdict |
+|---|---|
+| An agent of the fifth version got another label after the backup, and again between the cluster's loss and its restore. It declared its lost term again, but never sent that term's four readings. They show as a tail | **A bug.** It showed in 5 of 72 agents that were given this story with random times, two of them of today's program. Each had also changed its period |
+| `/v1/now` got 422 while all clocks were 400 days behind | [As the manual says](../docs/reference/clocks.md#jumps). The twin's clocks were right, so such answers are no longer compared |
+| A pool's relay sent nothing for its last 70 s, and the readings stayed in its spool | Probably the script's proxy, which kept a dead connection open. With that mended, the same seed passed |
+| Nodes of the fifth version were refused in an upgrade that went to and fro | The script had removed the one node that held the upgrade back, so that had rightly ended. That fault is now left out of this load |
+
+One check was changed beforehand. It demanded `complete` wherever `missing` is 0, and now allows for a range that ends after the request began, if the answer says so.
+It still failed 4 times in 190,000 answers of other runs. In the two that we traced, a node that had just started called a range unended that had ended half a second before. No figure was wrong.
+
+## Found on the way
+
+While the speed work landed, 237,160 answers of 38 runs were compared with the twin, beside 1,751 spoilt files of totals. Most runs had other periods, and values near the edges of 16, 32 and 52 bits.
+Stored totals, families and the new arithmetic gave no wrong answer. `stddev` and `stdvar` differ in their last digits, as does the room for rounding in their bounds. The groups of a top-k over series can come in another order.
+
+| what | now |
+|---|---|
+| [An agent's first reading without a link kept its old labels](bugs/first-reading-without-a-link-keeps-old-labels.md) | Mended |
+| [A refusal at one site shortened silences at the others](bugs/refusal-elsewhere-shortens-a-silence.md) | Mended |
+| A list of names, or a label that the relay has too, left a pool out of a complete total | Mended |
+| After a restore, a pool vouched again for time in which it had had a member that the archive had lost | Mended |
+| An end before all of a machine's streams was refused with the wrong start | Mended |
+
+Of 98 scripts of earlier bugs, 93 held at 4fd1e827. Four more hold with one step: a wait for the range's end, `--timezone`, passing over an object's twin, and `--trust-disk` with `--through`. The last upgrades the third version node by node, which is no longer offered.
