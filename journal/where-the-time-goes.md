@@ -54,3 +54,5 @@ A node whose host took 1.5 of its cores kept its share of the questions. Seven t
 Text, gzip and TLS are a quarter of the work here. Benchmarks on loopback have neither gzip nor TLS, and so never showed that.
 
 **What failed.** Three askers of eight cores could not check 1,750 answers a second, and ran out of memory, so that run counts for nothing. 448d370c could not be run in turn, since the newer program had loaded the archive.
+
+**The next question** is whether the later changes moved those figures. Quicker gzip, fewer system calls for TLS, and keeping within a quota show only on separate machines. So the same cluster runs once more, with six askers, on an archive that 448d370c has loaded.
