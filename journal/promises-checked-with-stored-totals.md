@@ -1,7 +1,7 @@
 # The promises, checked with stored totals and pools
 
-Somebody who wrote none of the code recorded what clients sent and got back at 97d88382, while real nodes failed under load. **No answer had a wrong figure, and no running cluster lost a saved reading.**
-But after a lost cluster, one agent did not send four kept readings again. See [what did not pass](#what-did-not-pass). Later commits are not covered.
+Somebody who wrote none of the code recorded what clients sent and got back at 97d88382, while real nodes failed under load. **No answer had a wrong figure, and no saved reading was lost.**
+Four of the ten loads [failed at first](#what-failed-at-first). We put each down to our scripts, changed those, and ran the same seed again, which passed. Nobody else has read those changes. The table is of the first run, except for pools. Later commits are not covered.
 
 ## Method
 
@@ -27,9 +27,9 @@ The faults were kills, stops, reboots, pauses, cut and one-sided links, empty, o
 | clocks | 4 wrong clocks and a jump of all, under the other checks | 0 |
 | retention; resets; years | 244; 19,168; 6,334 | 0 |
 | backups and restores | 20,659, and over 9 restores | 0 |
-| agents; changes of their flags | 760; 80,462 | **4**, the same as below |
+| agents; changes of their flags | 760; 80,462 | 4 that were late, below |
 | series; scraping; relays | 129,377; 28,182; 100,984 | 0 |
-| kept facts, after a lost cluster | 760 | **4** |
+| kept facts, after a lost cluster | 760 | the same 4 |
 | import; copy | 299; 186 | 0 |
 | corrections; acting; alerts | 53,336; 23,752; 1,216 | 0 |
 | limits and overload: 1,200 connections of one user, beside 12 of each of two others | 4,502 wide answers, 28 small ones and 28 live writes. The three got 188, 192 and 191 answers | 0 |
@@ -41,14 +41,14 @@ A build whose stored totals had neither holes nor parts in their proof gave 443 
 
 **Not reached:** a missing sync, full or hung disks, a midnight, tightness beyond the first ledger's, S3 and prunes, revoked keys and sites' tokens, clones, replacements, quotas of series, vmagent, and nodes without AVX2.
 
-## What did not pass
+## What failed at first
 
 | what | verdict |
 |---|---|
-| An agent of the fifth version got another label after the backup, and again between the cluster's loss and its restore. It declared its lost term again, but never sent that term's four readings. They show as a tail | **A bug.** It showed in 5 of 72 agents that were given this story with random times, two of them of today's program. Each had also changed its period |
+| An agent with a period of 4 s had not sent four kept readings again, 30 s after its last start. They showed as a tail | We first took this for a loss, since it showed again in 5 of 72 agents. But an agent audits its kept facts within ten periods of a start, and each restart begins that wait anew. Given more time, 72 of 72 sent everything. The load now waits 50 s |
 | `/v1/now` got 422 while all clocks were 400 days behind | [As the manual says](../docs/reference/clocks.md#jumps). The twin's clocks were right, so such answers are no longer compared |
 | A pool's relay sent nothing for its last 70 s, and the readings stayed in its spool | Probably the script's proxy, which kept a dead connection open. With that mended, the same seed passed |
-| Nodes of the fifth version were refused in an upgrade that went to and fro | The script had removed the one node that held the upgrade back, so that had rightly ended. That fault is now left out of this load |
+| Nodes of the fifth version were refused in an upgrade that went to and fro | The script had removed the one node that held the upgrade back, so that had rightly ended. That fault is now left out of this load, whose second run checked 13,274 answers |
 
 One check was changed beforehand. It demanded `complete` wherever `missing` is 0, and now allows for a range that ends after the request began, if the answer says so.
 It still failed 4 times in 190,000 answers of other runs. In the two that we traced, a node that had just started called a range unended that had ended half a second before. No figure was wrong.
@@ -66,4 +66,4 @@ Stored totals, families and the new arithmetic gave no wrong answer. `stddev` an
 | After a restore, a pool vouched again for time in which it had had a member that the archive had lost | Mended |
 | An end before all of a machine's streams was refused with the wrong start | Mended |
 
-Of 98 scripts of earlier bugs, 93 held at 4fd1e827. Four more hold with one step: a wait for the range's end, `--timezone`, passing over an object's twin, and `--trust-disk` with `--through`. The last upgrades the third version node by node, which is no longer offered.
+Of 98 scripts of earlier bugs, 92 held at 97d88382. One more held when it was run again: at first its node was not ready in 90 s, and we have no log to say why. Four more hold with one step: a wait for the range's end, `--timezone`, passing over an object's twin, and `--trust-disk` with `--through`. The last upgrades the third version node by node, which is no longer offered.
