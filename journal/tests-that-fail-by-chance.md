@@ -104,3 +104,8 @@ Each of the seven that are marked `racy` showed its bug, for its stated reason, 
 
 The packages that read the clock were run once with `time.Now` shifted to five seconds past midnight, by an overlay of the standard library. Tests that drive other programs cannot pass that way, and say nothing.
 `TestTheLiveLaneTakesOnlyWhatANodeTakesAsLive` failed in the day's first minute: midnight cuts a run in two, and it looked for the newest reading in the first. It now counts all the runs.
+
+## Two more second readings
+
+`TestRepliesStandInForHeartbeats` still demands an exact time, which is now the last beat before the old one, so it is as strict.
+`TestLevelsOfMoreHolesThanAreKeptAtATime` keeps every assertion, and only stops the other nodes from scanning. The second reader could not confirm by reading that a hedge had made it fail.

@@ -10,3 +10,6 @@ A Prometheus server that has stored the scrape shows it to the relay too, which 
 
 To call the time between any two polls unknown would leave no answer complete. Polls are 5 seconds apart, and Prometheus itself takes up new targets only that often.
 Two that are over 10 seconds apart leave a hole. A source that takes several seconds is polled more rarely, and gets up to 1.5 intervals.
+
+A second reader tried to break this, by reading. A Prometheus counts the updates of its targets, but that count also rises for updates that change nothing. Rosters used to count as consecutive for 1.5 intervals,
+in which a member must take a reading. That was shortened.

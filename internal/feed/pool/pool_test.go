@@ -1,12 +1,14 @@
 package pool
 
 import (
+	"errors"
 	"maps"
 	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -89,4 +91,18 @@ func TestOnlyConsecutiveRostersOfKnownMembersVouch(t *testing.T) {
 	if add(87, "a", "b"); l.Outgrown != 1 {
 		t.Error("two members fit a size of one")
 	}
+}
+
+func TestOpenAMemberThatLivesBetweenTwoRostersIsInNoTail(t *testing.T) {
+	l := ledger{interval: 5000, members: map[string]*member{}, changed: map[string]bool{}}
+	life := model.Span{From: 11_000, To: 14_000} // its one reading is lost
+	for at := int64(5000); at <= 20_000; at += 5000 {
+		l.add(Roster{From: at, To: at, Members: map[string]Listing{}}, 1)
+	}
+	vouched, _ := l.vouched(1000)
+	var found error
+	if slices.ContainsFunc(vouched, func(span model.Span) bool { return !span.Intersect(life).Empty() }) {
+		found = errors.New("the pool vouches for the member's time")
+	}
+	knowntest.Open(t, "vouches for", found)
 }
