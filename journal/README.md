@@ -24,6 +24,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | How does the archive know that a reading is missing? | [the model](model.md) | [data that comes without sequence numbers](unnumbered-data.md) |
 | Which wrong answers have no fix? | [two truths, one input](two-truths.md) | [an argument for each, with its second reading](two-truths); [what was fixed in expressions, rules and waits](answers-that-stand.md) |
 | When does silence mean that a machine was off? | [a pause must be true](true-pauses.md) | [after a hold is shortened](shortened-holds.md); [the first release's agent](first-agents-pauses.md) |
+| How is a site complete whose machines come and go? | [pools and rosters](pools.md) | |
 | What happens where the archive cannot know? | [being told, in place of guessing](being-told.md) | [readings that wait](waiting-readings.md); [the conditions that remain](last-wrong-totals.md) |
 | How is a false reading taken back? | [one list of corrections](corrections.md) | [one view that applies them](view.md); [voids and replacements](voids.md); [testing them, and nights](voids-and-nights-tested.md) |
 | What if a machine is described late? | [a named correction](late-descriptions.md) | [a site's own past](a-sites-own-past.md) |
@@ -76,6 +77,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | Why has a shard no leader? | [replication without one](no-leader.md) | [conflicting writes on slow disks](rivals-on-slow-disks.md) |
 | How does a node know that its disk is no old snapshot? | [markers and receipts](old-disks.md) | [trying to break them](old-disks-tested.md); [copies of a whole cluster](copies.md) |
 | And that its process or its files were put back? | [stamps and marks](old-folders-and-processes.md) | |
+| How could it serve after a power cut that one machine does not survive? | [witnesses](witnesses.md), which are modelled and not built | |
 | Can a node start while a peer is dead? | [restarting beside one](dead-peer.md) | [with two sound replicas](sponsors.md); [with two that cannot read a file](two-unreadable-replicas.md) |
 | How does Raft bear a lost or damaged disk? | [a voter on an old or empty one](raft-recovery.md) | [damage to its file](raft-damage.md) |
 | What if a node is slow, but not dead? | [a sick node](sick-node.md) | |
@@ -117,10 +119,10 @@ An `over` question reduces each source over time, and then combines the sources.
 | question | start with | then |
 |---|---|---|
 | How is an `over` question scanned? | [where the bytes lie](in-place.md) | [cells by the batch](cells-by-the-batch.md); [without AVX-512](over-without-avx-512.md); [fusing its steps](sweeps-and-buckets.md). Earlier: [summaries](summaries.md); [side by side](scanning.md); [sweeping tiles](sweep.md) |
-| How is a level worked out? | [running totals](running-totals.md) | [at full size](totals-at-full-size.md); [tried from outside](speed-work-from-outside.md); [the standing mix](standing-mix.md); [from the files' totals](levels-from-files.md); [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md). Earlier: [cached totals](totals.md); [their cost](level-mix.md) |
+| How is a level worked out? | [running totals](running-totals.md), [kept in files](stored-totals.md) | [questions by labels](questions-by-labels.md); [wide questions](wide-questions.md); [where the time goes](where-the-time-goes.md); [at full size](totals-at-full-size.md); [tried from outside](speed-work-from-outside.md); [the standing mix](standing-mix.md); [from the files' totals](levels-from-files.md); [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md). Earlier: [cached totals](totals.md); [their cost](level-mix.md) |
 | What can a scan leave out? | [visits to holes](regular-sources.md) | [sources that have ended](ended-sources.md) |
 | What do relays and terms cost an `over` question? | [only seams and tails leave the vector path](over-for-relays-and-terms.md) | |
-| Where does PromQL run? | [on the replicas](expressions-on-replicas.md) | [windows that slide](sliding-windows.md); [ranges that slide](sliding-ranges.md); [selecting and decoding series](selecting-series.md); [finding a series' own site or machine](own-label-search.md) |
+| Where does PromQL run? | [on the replicas](expressions-on-replicas.md) | [columns of floats](columns-of-floats.md); [windows that slide](sliding-windows.md); [ranges that slide](sliding-ranges.md); [selecting and decoding series](selecting-series.md); [finding a series' own site or machine](own-label-search.md) |
 | What does a question cost beside its scan? | [the floor](floor-outside-the-scan.md) | [sockets and goroutines](fixed-cost.md); [the first pass at it](answer-cost.md); [the second](serving-questions.md); [sharing barriers](shared-barriers.md). Earlier: [who writes the answer](answer-encoding.md) |
 | What do the first and the slowest questions wait for? | [starts, and long tasks](first-and-slowest-questions.md) | |
 | What does the compiler gain from a profile? | [guided builds](guided-builds.md) | |
@@ -133,7 +135,7 @@ A storm is the backlog of many sites that reconnect at once.
 |---|---|---|
 | Whose writes go first in a storm? | [admitting writes](storms.md) | [live readings first](live-first.md) |
 | How does a cluster bear 40,000 connections? | [one for each agent](agents.md) | [clients that calm down](calm-clients.md) |
-| Which question runs, waits or is refused? | [refusing at the door](the-door.md) | [slots ahead of the plan](admission.md); [what wide questions wait for](wide-waits.md); [recovering from an overload](recovery.md). Earlier: [scheduling](query-scheduling.md); [busy and overloaded](overload.md) |
+| Which question runs, waits or is refused? | [refusing at the door](the-door.md) | [yielding to small questions](yielding-to-small-questions.md); [under a quota](under-a-quota.md); [collecting garbage](collecting-garbage.md); [counting wakes](counting-wakes.md); [slots ahead of the plan](admission.md); [what wide questions wait for](wide-waits.md); [recovering from an overload](recovery.md). Earlier: [scheduling](query-scheduling.md); [busy and overloaded](overload.md) |
 | What keeps requests from using up the memory? | [one account for all](request-memory.md) | |
 
 ## Interfaces and access
@@ -155,7 +157,7 @@ A storm is the backlog of many sites that reconnect at once.
 
 | question | start with | then |
 |---|---|---|
-| How are the promises checked on real processes? | [from the outside](fault-tests.md) | [on separate machines](promises-checked.md); [on format 3](promises-checked-on-format-3.md); [on mapped reads and series](speed-work-checked.md); [on the fourth version](promises-checked-on-the-fourth.md); [which tests were changed since](changed-tests-checked.md) |
+| How are the promises checked on real processes? | [from the outside](fault-tests.md) | [on separate machines](promises-checked.md); [on format 3](promises-checked-on-format-3.md); [on mapped reads and series](speed-work-checked.md); [on the fourth version](promises-checked-on-the-fourth.md); [with stored totals and pools](promises-checked-with-stored-totals.md); [which tests were changed since](changed-tests-checked.md) |
 | How are rare orders of events found? | [one seeded world](seeded-world.md) | [fresh seeds after the fixes](fresh-seeds-after-the-fixes.md); [repeating one exactly](repeatable-worlds.md); [what thousands found](rare-worlds.md); [making it able to fail](a-world-that-can-fail.md); [what fresh seeds then found](what-fresh-seeds-found.md); [their holes and stand-ins](fresh-seeds-with-holes.md); [with day files](world-and-day-files.md); [the replicas alone](simulation.md); [whole nodes](whole-nodes.md) |
 | Is the manual true? | [its procedures as tests](procedures-as-tests.md) | [its caveats, against the promises](promises-audited.md) |
 | What bugs were found, and how were they mended? | [their causes](bug-causes.md) | the mending, in order: [first](mending-the-second-version.md), [second](mending-the-rest.md), [third](mending-what-was-left.md), [last](mending-the-last.md); [what the fixes cost](cost-of-the-fixes.md) |

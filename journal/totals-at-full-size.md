@@ -2,10 +2,39 @@
 
 **The question.** [Running totals](running-totals.md) were tuned on archives that fit in memory. Do they carry the storm with 26 billion readings, where each node has 8 GiB for itself and 14 GB of files?
 
-**Not yet.** A level question costs 1.4 to 1.6 times less than at 448d370c, where 2.5 is needed. The storm held at 560 questions a second, and failed at 700 and 900. No answer was wrong.
+**Not yet.** A level question costs 1.7 to 1.9 times less than at 448d370c, where 2.5 is needed. The storm held at 900 questions a second, and failed at 1,400. No answer was wrong.
 
 Three nodes of four cores held 20,000 machines for 90 days, on an AMD EPYC with 32 cores that ran nothing else. Both programs were guided builds, and took turns at `bench full --mix levels --steps costs`, with the same questions in each pair.
 Only the new one also went through the storm. The host had other tenants: "waited" is how long the machine's processors waited for the host's.
+
+## Kept in files, and by family (1df25fa3)
+
+This also has the work on [wide questions](wide-questions.md) and [garbage](collecting-garbage.md), and a renewed profile for the compiler. Their own entries time them apart.
+
+| processor ms | 448d370c | 1df25fa3 |
+|---|---|---|
+| **the mix** | 11.5; 10.2; 10.7 | 5.96; 6.14; 5.52 |
+| small | 1.24; 1.35; 1.29 | 0.98; 1.47; 1.05 |
+| a site's week | 3.7; 3.0; 3.6 | 2.9; 3.4; 2.9 |
+| every site's week, on the hour | 42; 42; 43 | 20; 23; 18 |
+| the same at an offset | 47; 43; 48 | 21; 26; 22 |
+| by labels | 44; 36; 33 | 41; 25; 19 |
+| 90 days | 133; 106; 110 | 54; 75; 49 |
+| the first questions over later ones, with the file cache | 1.0; 1.2; 1.2 | 1.3; 1.8; 1.4 |
+| the same without | 2.2; 2.1; 2.2 | 1.5; 1.7; 2.2 |
+| bytes a reading | 0.565 | 0.670 |
+| storing the totals of the whole archive, s | | 69; 51; 55 |
+| waited, s | 0; 0; 0 | 3; 104; 1 |
+
+| the storm, in the same three runs | 1,400 a second | 1,400 | 900 |
+|---|---|---|---|
+| requests that failed | 1,729 | 6,821 | 0 |
+| p99 of a small question, ms | 190 | 363 | 24.5 |
+| of a live write | 152 | 285 | 39 |
+| a node's own memory, GiB | 1.94 | 2.02 | 1.84 |
+
+**What stands in the way.** At 5.5 ms, 1,400 questions need 7.7 of the eight cores that remain, before any write. No class is left that makes half of the mix: labels are about 27%, the two weeks 36%, 90 days 18% and small questions 13%.
+The 41 ms by labels in the first run is not traced. The disk was to grow only if that halved those questions, and at this size they are 1.1 to 1.8 times cheaper, so that condition is not met.
 
 ## Derived at a start (cd0214dc)
 
@@ -35,7 +64,7 @@ Only the new one also went through the storm. The host had other tenants: "waite
 
 The mix took 14.1 and 8.8 ms, against 15.2, 16.2 and 14.3. The storm failed 4,239 requests at 900 a second, and 14,554 at 1,400. The processors waited 105 and 135 s. In a third run, at 1,400, so many questions waited that the benchmark ran out of descriptors. It now counts such questions as failed.
 
-## What the figures say
+## What those two versions showed
 
 - **Questions by labels are now 40% of the mix, and gained nothing.** They read tiles, mostly from the disk. The totals take 0.8 GiB that was file cache, which may be why they were dearer in two of three runs. They come first.
 - A week of all sites takes 22 ms where it takes 13 in memory, without HTTP. We did not profile at this size.
