@@ -98,7 +98,7 @@ A second reader agrees, by reading, that this is at least as strict.
 
 ## Scripts that depend on timing
 
-Each of the seven that are marked `racy` showed its bug, for its stated reason, in 8 runs of 8 on a busy host.
+Each of the seven that are marked `racy` showed its bug, for its stated reason, in 8 runs of 8 on a busy host, and in 5 of 5 on a quiet one.
 
 ## Just after midnight
 
@@ -109,3 +109,11 @@ The packages that read the clock were run once with `time.Now` shifted to five s
 
 `TestRepliesStandInForHeartbeats` still demands an exact time, which is now the last beat before the old one, so it is as strict.
 `TestLevelsOfMoreHolesThanAreKeptAtATime` keeps every assertion, and only stops the other nodes from scanning. The second reader could not confirm by reading that a hedge had made it fail.
+
+## How much load the tests of clusters bear
+
+The package `e2e` runs up to 32 clusters in one process. On 32 cores with a load of 130 to 300, from other runs of the checks, it failed in three runs of seven: the whole process stood still for seconds, and nodes lost each other.
+The guess was that threads of low priority hold up the collector for all. 64 of its tests ran twice side by side, beside 48 busy loops. With lowered threads they took 45 s and the collector's longest pause was 101 ms.
+Without, they took 36 s and 22 ms. All passed both ways, so this is not shown to be the cause, and nothing was changed.
+
+That process has up to 4,800 threads and 12 GiB, and five other packages have about 2,000 threads each. Where Linux allows 32,768 in all, two runs of the checks must not share a host.
