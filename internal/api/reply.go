@@ -231,7 +231,7 @@ func WithGatherer(ctx context.Context, g *socket.Gatherer) context.Context {
 
 // gathererOf returns nil unless a reply may be gathered. In HTTP/2 a write may wait for the client to read.
 func gathererOf(r *http.Request) *socket.Gatherer {
-	if r.ProtoMajor > 1 || r.TLS == nil {
+	if r.ProtoMajor > 1 {
 		return nil
 	}
 	g, _ := r.Context().Value(gathererKey{}).(*socket.Gatherer)
