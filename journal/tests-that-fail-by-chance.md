@@ -109,6 +109,7 @@ The packages that read the clock were run once with `time.Now` shifted to five s
 
 `TestRepliesStandInForHeartbeats` still demands an exact time, which is now the last beat before the old one, so it is as strict.
 `TestLevelsOfMoreHolesThanAreKeptAtATime` keeps every assertion, and only stops the other nodes from scanning. The second reader could not confirm by reading that a hedge had made it fail.
+Runs bear the change out: 16 copies at a time on four cores, it failed 4 times of 24 without it, and never in 24 with it.
 
 ## How much load the tests of clusters bear
 
