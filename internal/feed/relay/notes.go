@@ -89,6 +89,7 @@ func (r *request) forgetIdle() {
 	maps.DeleteFunc(r.clock.callers, func(_ string, c *caller) bool { return c.last < r.now-mendWithin.Milliseconds() })
 	r.forgetLabels()
 	before := r.now - keepIdle.Milliseconds()
+	r.forgetDowns(before)
 	maps.DeleteFunc(r.soundTo, func(_ string, t int64) bool { return t < before })
 	for k, b := range r.books {
 		if len(b.pages) == 0 && max(b.newest, b.opened) < before {
@@ -432,6 +433,7 @@ func (n *note) code(c *coder) {
 			c.texts(&m.name)
 			c.ints(&m.since)
 		})
+		c.ints(&n.down.upSince, &n.down.heard)
 	case sitesNote:
 		n.sites.code(c)
 	case sendersNote:

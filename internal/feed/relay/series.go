@@ -284,11 +284,10 @@ func (r *request) deliverReports(reports []report) {
 			}
 		}
 		if report.gone {
-			r.targets.noteDown(&report, 0)
 			continue
 		}
 		rules, since := r.targets.expected(report, r.interval)
-		r.targets.noteDown(&report, since)
+		r.targets.noteDown(&report, since, r.now)
 		for _, rule := range rules {
 			if report.machine == "" {
 				r.warn("unnamed target", "a target is down and has never named its machine, so totals are incomplete "+

@@ -85,7 +85,10 @@ func (t *targets) downBefore(k key, job string, first int64) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	one := cmp.Or(t.machines[k.machine][job], &target{model.Forever, model.Forever})
-	since := earlier(t.downs[name{k.machine, job}].sinceOf(k.rule.As), one.downSince)
+	since, noted := one.downSince, t.downs[name{k.machine, job}]
+	if noted.upSince == 0 || first <= noted.upSince {
+		since = earlier(noted.sinceOf(k.rule.As), since)
+	}
 	if since < first && first <= one.upSince && !t.fed[k] {
 		return since
 	}
