@@ -174,4 +174,4 @@ The headline is the benchmark of the main job: questions during a storm, while a
 | What is measured, and how? | [the main job](main-job.md) | [the method](measuring.md); [the headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md); [rules, dashboards, relays and terms](wider-benchmark.md); [PromQL beside a peer](exporters-benchmark.md) |
 | How fast was each version on one host? | [today](headline-at-last.md); [with mapped files, three times](headline-three-times.md); [format 3 at first](headline-in-place.md) | before it: [the baseline](baseline.md); [the first version](first-version.md); [the second](second-version.md) |
 | What was last measured on an earlier version? | [the earlier figures](earlier-figures.md) | |
-| And on separate machines? | [the latest](six-machines-again.md); [format 3 at first](separate-machines.md) | before it: [six machines](six-machines.md); [full size, and 980 hosts](full-size.md) |
+| And on separate machines? | [where the time goes](where-the-time-goes.md); [with agents](six-machines-again.md); [format 3 at first](separate-machines.md) | before it: [six machines](six-machines.md); [full size, and 980 hosts](full-size.md) |

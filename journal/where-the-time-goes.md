@@ -56,3 +56,36 @@ Text, gzip and TLS are a quarter of the work here. Benchmarks on loopback have n
 **What failed.** Three askers of eight cores could not check 1,750 answers a second, and ran out of memory, so that run counts for nothing. 448d370c could not be run in turn, since the newer program had loaded the archive.
 
 **The next question** is whether the later changes moved those figures. Quicker gzip, fewer system calls for TLS, and keeping within a quota show only on separate machines. So the same cluster runs once more, with six askers, on an archive that 448d370c has loaded.
+
+## After the later changes (a385004c), and 448d370c
+
+**These machines were slower, so the figures cannot be set beside those above.** The load took twice as long, though with the older program, and the hosts took up to 2.2 of a node's six cores throughout a run.
+448d370c ran first, on 6,500 to 11,400 parts a node, which it had not merged. The newer program then had three minutes to merge and to store its totals, and ran on 3,500 to 6,400. That favours it. No answer was wrong, and no reading was lost.
+
+| | the limit | 448d370c, 750 a second | a385004c, 750 | a385004c, 1,260 |
+|---|---|---|---|---|
+| cores in use by all nodes | 2.9 at 750 | 20.2 | 14.5 | 19.3 |
+| wide questions that failed | 0 | 7,448 of 11,263 | 0 | 9,044 of 18,874 |
+| **waits in ms: the typical one; 90%; the slowest 1%** | | | | |
+| one site or machine | 4.4 | 28; 60; 119 | 37; 101; 227 | 58; 192; 1,892 |
+| a site's week | 5.2 | 38; 90; 203 | 48; 134; 294 | 75; 252; 2,183 |
+| every site's week, on the hour | 9 | ∞ | 232; 556; 1,214 | ∞ |
+| the same at an offset | 9 | ∞ | 249; 545; 1,203 | ∞ |
+| by labels | 6 | ∞ | 138; 529; 1,532 | 3,334; ∞ |
+| 90 days | 11 | ∞ | 253; 742; 1,542 | 2,266; 7,923; ∞ |
+| a live reading, saved and visible | 9 | 47; 89; 169 | 73; 175; 299 | 94; 197; 366 |
+| **a surviving node while one is dead** | | | | |
+| cores in use, of 4 | | 2.6 to 4.1 | 2.8 to 3.3 | 2.7 to 3.7 |
+| cores that its host took | | 0.1 to 2.0 | 0 to 1.8 | 0.2 to 1.7 |
+| time in which some task waited for a core, % | | 48 to 57 | 34 to 61 | 52 to 64 |
+| time in which all tasks waited for the disk, % | | 1 to 4 | 1 to 4 | 1 to 3 |
+| sent, MB/s | | 38 to 78 | 99 to 148 | 87 to 135 |
+| major faults a second | | 0 to 6 | 0 to 9 | 0 to 2 |
+
+Storing the totals took half of the nodes 79 s, and the last 133 s. That one had the most parts, 11,400.
+
+**At 750 a second, the newer program answers every question where the older one fails two thirds of the wide ones. But small questions and live readings wait up to twice as long,** beside the wide work that the older one refuses.
+The major faults are gone, and the return is no longer the worst moment: half of the slowest small questions now come beside the frozen node, and 30% beside the dead one. At 1,260, nearly all came from one asker in the first 15 s, which is not traced.
+
+**What stands in the way** is still processor time: 19 ms a question on these machines, five times the limit. Whether quicker gzip and keeping within the quota gain on separate machines is not shown, since the machines changed too.
+That needs both builds in turn on one cluster.
