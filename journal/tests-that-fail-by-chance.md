@@ -115,6 +115,10 @@ Runs bear the change out: 16 copies at a time on four cores, it failed 4 times o
 
 The package `e2e` runs up to 32 clusters in one process. On 32 cores with a load of 130 to 300, from other runs of the checks, it failed in three runs of seven: the whole process stood still for seconds, and nodes lost each other.
 The guess was that threads of low priority hold up the collector for all. 64 of its tests ran twice side by side, beside 48 busy loops. With lowered threads they took 45 s and the collector's longest pause was 101 ms.
-Without, they took 36 s and 22 ms. All passed both ways, so this is not shown to be the cause, and nothing was changed.
+Without, they took 36 s and 22 ms. All passed both ways, so this is not shown to be the cause.
+
+It failed once more beside 1,000 seeded worlds, with nodes that were not ready for a minute. Lowering rests on threads to spare: a node's process runs three of Go's threads for each core, so that lowered ones can wait for a core and hold up nobody.
+A process of many nodes has one for each core, and 32 lowered threads that get a tenth of a core each leave none for heartbeats. So threads are now lowered only in a process that has been given its spare ones. A node's own process is as before.
+That this was the cause is an inference.
 
 That process has up to 4,800 threads and 12 GiB, and five other packages have about 2,000 threads each. Where Linux allows 32,768 in all, two runs of the checks must not share a host.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/lacuna-archive/lacuna/internal/base/priority"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -53,6 +54,7 @@ const bytesPerHeapSample = 8 << 20
 func TuneProcess() (Resources, error) {
 	r := Resources{Cores: runtime.GOMAXPROCS(0), ownsProcess: true}
 	runtime.GOMAXPROCS(r.threads())
+	priority.AllowLowering()
 	runtime.MemProfileRate = bytesPerHeapSample
 	var err error
 	limit := leastOf(memoryHigh(os.DirFS("/")), leastOf(memlimit.FromCgroup, memlimit.FromSystem))

@@ -15,9 +15,7 @@ const niceness = 10
 // one with a longer slice. Otherwise it waits until that slice is over, however low the other's priority is.
 const longSlice = 4 * time.Millisecond
 
-// Lower binds the calling goroutine to its thread, which ends with it, and lowers that
-// thread's priority. If the system refuses, its work merely competes on equal terms.
-func Lower() {
+func lowerThread() {
 	runtime.LockOSThread()
 	thread := syscall.Gettid()
 	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, thread); err == nil {

@@ -9,6 +9,12 @@ import (
 func TestALoweredThreadIsABatchThreadWithALongSlice(t *testing.T) {
 	before, refusal := unix.SchedGetAttr(0, 0)
 	var after *unix.SchedAttr
+	hasSpareThreads.Store(false)
+	Low(func() { after, _ = unix.SchedGetAttr(0, 0) })
+	if refusal == nil && *after != *before {
+		t.Errorf("without threads to spare, %+v became %+v", *before, *after)
+	}
+	AllowLowering()
 	Low(func() { after, _ = unix.SchedGetAttr(0, 0) })
 	if refusal != nil || before.Policy != unix.SCHED_NORMAL {
 		return // the system chooses, and Low has only had to return

@@ -2,5 +2,5 @@
 
 package priority
 
-// Lower does nothing here: only Linux gives each thread a priority of its own.
-func Lower() {}
+// lowerThread does nothing here: only Linux gives each thread a priority of its own.
+func lowerThread() {}
