@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -20,9 +21,13 @@ func TestAMetricOfAStreamAndATargetIsKnownFromTheLaterHorizon(t *testing.T) {
 	target.Target = &client.Target{Profile: slurmProfile(100)}
 	g.declare(g.admin, true, client.Machine{Name: "head.ayr", Site: "ayr", Start: &start, Streams: map[string]client.Stream{slurm: target}})
 	g.declare(g.admin, true, client.Machine{Name: "head.troon", Site: "troon", Start: &start, Streams: map[string]client.Stream{"slurm_jobs": stream}})
-	for _, retention := range []string{"3d", "forever"} { // after which no midnight moves the horizon
-		must(t, g.admin.SetRetention(t.Context(), wire.RetentionChange{Retention: retention, Target: new(slurm), Confirm: true}))
-	}
+	must(t, g.admin.SetRetention(t.Context(), wire.RetentionChange{Retention: "3d", Target: new(slurm), Confirm: true}))
+	waittest.Eventually(t, "the horizon to move", func() bool {
+		cluster, err := g.admin.CurrentCluster(t.Context())
+		return err == nil && cluster.HorizonOf(slurm) > start
+	})
+	// From now on, no midnight moves the horizon.
+	must(t, g.admin.SetRetention(t.Context(), wire.RetentionChange{Retention: "forever", Target: new(slurm), Confirm: true}))
 	cluster, err := g.admin.CurrentCluster(t.Context())
 	must(t, err)
 	horizon := cluster.HorizonOf(slurm)

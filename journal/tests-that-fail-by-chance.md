@@ -122,3 +122,10 @@ A process of many nodes has one for each core, and 32 lowered threads that get a
 That this was the cause is an inference.
 
 That process has up to 4,800 threads and 12 GiB, and five other packages have about 2,000 threads each. Where Linux allows 32,768 in all, two runs of the checks must not share a host.
+
+## A horizon that had yet to move
+
+`TestAMetricOfAStreamAndATargetIsKnownFromTheLaterHorizon` sets a retention of three days, and then none. On a starved cluster that had just changed its leader, the two came 76 ms apart, and the horizon never moved.
+The test now waits for the horizon between them, and asserts the same.
+
+A second reader agrees that the test of the later horizon is as strict: it waits for the move, and asserts the same.
