@@ -81,3 +81,17 @@ We also played 15 failed seeds of the last batch again, and 14 still failed. A c
 
 About half have one cause: terms are only appended. A spool cannot mend that. The catalog would have to move a term's end back, and so would every merge of a backup that has the later end.
 We did not try that, since [the last attempt](bugs/labels-before-a-planned-term-get-a-stand-in.md) traded wide answers for wrong ones. It is what stands between this rate and one well under 1%.
+
+## Seeds 9100001 to 9101000, at a385004c
+
+Sixteen fail. None says that an acknowledged reading is gone. Only the first two were shrunk, and no cause was traced. The first five also fail at 4fd1e827, before totals were stored; the last two of them by another promise.
+
+| seeds | the broken promise |
+|---|---|
+| 9100482, 9100723 | **Complete means equal.** They are the open lists `second-relay-after-a-void-lacks-time` and `replaced-spool-forgets-a-brief-label` |
+| 9100991, 9100699 | **What is certain is true.** A term lies under a second name, so `unless on (machine)` does not match it |
+| 9100067 | Counts never go back: a complete cell became a tail |
+| 9100279, 9100662, 9100990, 9100666, 9100681 | A term lies under a second name, and two of them refuse a question for that |
+| 9100011, 9100270, 9100770, 9100206 | A reading that was not lost is a hole |
+| 9100618 | A restored node has another `missing` |
+| 9100034 | A restore fails |
