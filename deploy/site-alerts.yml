@@ -1,5 +1,5 @@
 # Rules on the archived readings, for a rule evaluator whose data source is Lacuna, such as vmalert or Grafana.
-# Change the metrics and the thresholds to your own. docs/dashboards.md explains them.
+# Change the metrics and the thresholds to your own. docs/asking.md explains them.
 groups:
   - name: lacuna-sites
     rules:

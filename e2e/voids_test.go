@@ -27,7 +27,7 @@ var (
 // asTheManualGives runs a command of the page on corrections, with pairs of placeholders and what stands for them.
 func (h *lateHour) asTheManualGives(status int, line string, pairs ...string) string {
 	h.t.Helper()
-	page, err := os.ReadFile("../docs/correcting.md")
+	page, err := os.ReadFile("../docs/reference/correcting.md")
 	if must(h.t, err); !strings.Contains(strings.ReplaceAll(string(page), "\\\n  ", ""), line) {
 		h.t.Fatalf("the manual does not say %q", line)
 	}

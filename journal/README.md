@@ -3,7 +3,7 @@
 Why Lacuna is built as it is. An entry has one decision: the problem, the options with their numbers, and why one won. Some report a test or a measurement instead.
 
 Entries are of their time, and a later one may overrule them. "Earlier" marks a design that has since been replaced, wholly or in part. For the present, see
-[the architecture](../docs/internals/architecture.md) and [the figures](../docs/performance.md). [The glossary](../docs/glossary.md) explains the words.
+[the architecture](../docs/internals/architecture.md) and [the figures](../docs/performance.md). [The glossary](../docs/reference/glossary.md) explains the words.
 
 **If you are new, read these five:**
 

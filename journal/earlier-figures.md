@@ -56,7 +56,7 @@ Each is the median of 4 to 21 askings in a row with curl, in JSON, at 2f2a920.
 
 | question | wait |
 |---|---|
-| [availability](../docs/monthly-report.md) for 30 days, by site | 0.12 s |
+| [availability](../docs/reference/monthly-report.md) for 30 days, by site | 0.12 s |
 | the same by machine, 12 MB | 0.49 s |
 | by site, once every machine has given holes up, so that all are listed | 0.93 s |
 | every site for 30 days, with reports: by a fixed day; by Chicago's day; by Paris's month | 0.03 s; 0.13 s; 0.08 s |
@@ -343,7 +343,7 @@ These were not run again, and the store and the path of a question have changed 
 ### Growth
 
 The goal is 2 million sources on 96 nodes, at 80% of the capacity per core of six nodes, and for regions at most 1.15 times the nodes' own
-processor time. With level questions it is met only where each region is asked at its own [cell](../docs/operations.md#divide-a-large-cluster-into-cells).
+processor time. With level questions it is met only where each region is asked at its own [cell](../docs/reference/cluster.md#divide-a-large-cluster-into-cells).
 
 ```sh
 lacuna sim load --machines 400000 --grids 16 --days 7 --other-days 1 --to now-10m --host 0 --hosts 16   # on each of 16 hosts

@@ -100,12 +100,12 @@ An archive can keep years, and back them up each night. You can wait for an answ
   Answers may then have `unseen` series, a `target` in reports, and `warnings`.
 - Agents and relays scrape Prometheus exporters with `--scrape`, and store what `--series` or `--preset` selects. The relay takes series from remote write too.
 - `lacuna relay --config FILE` reads its settings from a file, and reloads it. `--dry-run` lists what would be stored or refused, and why.
-- [`lacuna copy`](../docs/bringing-in-a-site.md#copy-history-from-prometheus) copies history from a Prometheus or a VictoriaMetrics under the relay's names, and says how complete it was.
-- [Nightly backups](../docs/backup.md) go to a folder or to S3, and cost only what has changed. Any night can be verified, restored or pruned. `--with-tokens` carries the tokens too.
+- [`lacuna copy`](../docs/history.md#copy-history-from-prometheus) copies history from a Prometheus or a VictoriaMetrics under the relay's names, and says how complete it was.
+- [Nightly backups](../docs/reference/backup.md) go to a folder or to S3, and cost only what has changed. Any night can be verified, restored or pruned. `--with-tokens` carries the tokens too.
 - Keeping years takes hardly more memory than keeping 90 days, and does not slow a start. Old holes stay on disk until a query needs them.
 - `lacuna retention set --metric` or `--target` keeps the streams or targets of one name for a shorter time. Only the new `backup`, `restore` and `import` go by those horizons, and an earlier `backup` fails with `expired`, so upgrade them first.
-- [`tolerance`, `settled` and `wait`](../docs/acting.md) mark the answers that are good enough, end a range where all readings were due, and hold a query until it can be acted on.
-- [`lacuna machines void` and `lacuna import --replace`](../docs/correcting.md) undo wrong readings. `lacuna corrections` lists and reverses them, and answers name them.
+- [`tolerance`, `settled` and `wait`](../docs/reference/acting.md) mark the answers that are good enough, end a range where all readings were due, and hold a query until it can be acted on.
+- [`lacuna machines void` and `lacuna import --replace`](../docs/reference/correcting.md) undo wrong readings. `lacuna corrections` lists and reverses them, and answers name them.
 - `lacuna top` shows the cluster's work by token and user, and nodes log slow queries.
 - `lacuna init --node` gives each node its own key, which its removal revokes.
 - [The manual](../docs/README.md) is arranged by task, and its examples are tested. Most pages have new names, so update your links.
@@ -115,7 +115,7 @@ An archive can keep years, and back them up each night. You can wait for an answ
 - Files of [format 3](../docs/internals/format-3.md) hold hourly figures and totals. A large archive is answered several times as fast in under a third of the memory, and a restarted node is as quick as a running one.
 - Questions [wait for a slot](../docs/internals/scheduling.md#overload) before they are planned. Users behind one token divide its share by `Lacuna-User` or `X-Grafana-User`, and `Lacuna-Timeout` sets a deadline. The Go and Python clients send these, and the metrics `lacuna_questions_*` show the queue.
 - After an outage, agents and relays save their live readings first, and are told when to send the rest. An ordinary day takes less processor time and far fewer writes to disk.
-- A Prometheus data source's address can end in `/certain`, `/possible` or `/observed`. [Unchanged rules and panels](../docs/dashboards.md#keep-the-dashboards-and-rules-that-you-have) then get each series once.
+- A Prometheus data source's address can end in `/certain`, `/possible` or `/observed`. [Unchanged rules and panels](../docs/asking.md#keep-the-dashboards-and-rules-that-you-have) then get each series once.
 - Agents and relays keep saved readings for two days, and send again what a restore or old disks have lost. They log how far their clock is from the archive's.
 - Acknowledgements carry a receipt. The Go client sends it back, and nodes on old disks stop when they cannot honour it.
 - Listings and backups have each machine's `corrections`, with its resets and take-backs.
@@ -214,7 +214,7 @@ This version adds no features. It mends lost readings, wrong answers, crashes an
 - A node's heap stays level over years of machines that come and go.
 - No write of marks or of a dense day, no percentile and no crowd of questions that list holes exhausts a node's memory. A node that one has killed starts again.
 - A voter that returns just as another crashes is not forgotten, with what was declared meanwhile, when the leader loses its disk. This holds once all nodes are upgraded.
-- After a fork, `/v1/ready` says to keep the odd node's folder, and [how to get its readings back](../docs/backup.md#readings-in-a-folder-that-was-set-aside).
+- After a fork, `/v1/ready` says to keep the odd node's folder, and [how to get its readings back](../docs/reference/backup.md#readings-in-a-folder-that-was-set-aside).
 - A node drops a change to the inventory that the voters have lost, and joins again, unless its replicas have acted on it.
 - Neither the leader nor Raft panics after a pause, a snapshot or a full disk. Elections end on slow disks and starved cores.
 - Of three nodes, one that is stopped beside a frozen one does not block declarations. A restart while a silent node's replicas move does not wait for that node.
@@ -239,12 +239,12 @@ This version adds no features. It mends lost readings, wrong answers, crashes an
   subqueries and rates. `lacuna eval` and `/v1/eval` ask it natively, and say which series certainly or possibly pass.
   `deploy/site-alerts.yml` has rules for silent sites.
 - `lacuna now` and `/v1/now` give the newest instant that has settled, and on request an estimate.
-- `lacuna availability` and `/v1/availability` [report](../docs/monthly-report.md) the shares of time reporting, off, lost
+- `lacuna availability` and `/v1/availability` [report](../docs/reference/monthly-report.md) the shares of time reporting, off, lost
   and unknown, the holes that were given up, and long-silent machines.
 - `step=day`, `week`, `month` and `year` follow the calendar of the zone `tz`. The API and the commands take plain
   dates, such as `2027-01-05`.
 - A [Python client](../docs/reference/clients.md#python) gives pandas frames with bounds.
-- [The page](../docs/dashboards.md#use-the-built-in-page) asks expressions, the state now and the availability report, and keeps time in a zone. Its
+- [The page](../docs/reference/page.md) asks expressions, the state now and the availability report, and keeps time in a zone. Its
   charts share a scale, or one chart, and can be read by touch and keyboard. It dims an old answer while a new one
   loads, and says when a range has no data or is in the future.
 - `lacuna query` answers the range as given, so `--exact` does nothing. The page moves relative times outward, by a
@@ -266,7 +266,7 @@ This version adds no features. It mends lost readings, wrong answers, crashes an
   the readings that were due. A producer can retract time that it got wrong, which is listed as a tail with `epoch` −1.
 - A machine can be retired at a time that has expired, and one stream can be ended alone.
 - The inventory's size is limited, and more tightly for a write token and its site: see [its
-  limits](../docs/limits.md#machines).
+  limits](../docs/reference/limits.md#machines).
 - Revoked tokens, and sites and metrics whose machines have expired, no longer count against the limits on those. Tokens
   and metrics have no limit for the cluster's life.
 
@@ -274,7 +274,7 @@ This version adds no features. It mends lost readings, wrong answers, crashes an
 
 - Storage format 2 takes a fifth to a half fewer bytes, and is faster to scan. A node starts from a saved index.
 - Writes and large answers take less processor time. Small writes that come together are replicated together.
-- `lacuna serve --cell-label` founds a cluster in [cells of nodes](../docs/operations.md#divide-a-large-cluster-into-cells), which keep each region on a few.
+- `lacuna serve --cell-label` founds a cluster in [cells of nodes](../docs/reference/cluster.md#divide-a-large-cluster-into-cells), which keep each region on a few.
   `lacuna status` shows their load, and `lacuna spread` gives a region more of them.
 - New machines and moves spread the work of questions more evenly over the nodes, and nodes exchange fewer packets.
   Newly declared machines of a site are stored side by side, in whatever order they arrive.

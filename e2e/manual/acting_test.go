@@ -27,13 +27,13 @@ func TestASchedulerAndAnAlertRuleOutlastACutLinkAndAFailedNode(t *testing.T) {
 	if _, err := exec.LookPath("vmalert"); err != nil {
 		t.Skip("vmalert is not on PATH")
 	}
-	c := open(t, "acting.md", "dashboards.md").emptyArchive()
+	c := open(t, "reference/acting.md", "asking.md").emptyArchive()
 	c.feedSite("ayr")
 	troon := c.feedSite("troon")
 	alerts := c.watchRule(`{alert: FewCPUs, expr: "sum by (site) (free_cpus) < 500"}`)
 	c.awaitSaying(c.quote("lacuna query running_jobs --by site --from settled-1h --to settled", "running_jobs", "free_cpus"), "Complete: 7200 readings")
 
-	loop := regexp.MustCompile("(?s)while true.*?\ndone").FindString(c.read(docs + "/acting.md"))
+	loop := regexp.MustCompile("(?s)while true.*?\ndone").FindString(c.read(docs + "/reference/acting.md"))
 	c.env["LACUNA_URL"] = strings.Join(urls(c.nodes[1:]), ",") // vmalert has the first
 	c.background(c.quote(loop, "sleep 10", `echo $status $(cut -d, -f1 sites.csv) >> rounds; sleep 0.2`))
 	c.awaitSaying("cat rounds", "0 site ayr troon\n")

@@ -13,7 +13,7 @@ import (
 func TestTakingReadingsFromAFolderThatWasSetAside(t *testing.T) {
 	for name, founders := range map[string]int{"of a founder": 4, "of a node that joined": 3} {
 		t.Run(name, func(t *testing.T) {
-			c := open(t, "backup.md").found(founders)
+			c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(founders)
 			if founders == 3 {
 				c.start(c.add("--peers", peers(c.nodes...)))
 				c.shares(36, 36, 36, 36)

@@ -3,7 +3,7 @@ package manual
 import "testing"
 
 func TestRecoveringFromALostClusterWithAFile(t *testing.T) {
-	d := open(t, "backup.md")
+	d := open(t, "operations.md", "reference/backup.md", "reference/cluster.md")
 	c := d.foundSecured()
 	d.run("lacuna token create agents --role write --site ayr >agent.token; lacuna token create backups --role read >backup.token")
 	early := d.agent("n1.ayr", "--token-file agent.token")
@@ -34,7 +34,7 @@ func TestRecoveringFromALostClusterWithAFile(t *testing.T) {
 }
 
 func TestVouchingForDaysThatHadExpired(t *testing.T) {
-	d := open(t, "backup.md")
+	d := open(t, "operations.md", "reference/backup.md", "reference/cluster.md")
 	c := d.found(3, "--retention", "5d")
 	d.run("lacuna backup monday.backup")
 	c.stop(c.nodes...)

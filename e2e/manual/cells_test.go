@@ -10,7 +10,7 @@ import (
 )
 
 func TestGivingAnArchiveCellsAndSpreadingARegion(t *testing.T) {
-	d := open(t, "operations.md", "backup.md")
+	d := open(t, "operations.md", "reference/backup.md", "reference/cluster.md")
 	old := d.foundSecured("--retention", "30d")
 	d.run("lacuna token create agents --role write --site ayr >agent.token")
 	a := d.agent("n1.ayr", "--token-file agent.token --label grid=north")

@@ -83,7 +83,7 @@ func (d *desk) exampleArchive() *cluster {
 }
 
 func TestAskingAboutThePresentAndChangingMachines(t *testing.T) {
-	c := open(t, "asking.md", "correcting.md", "troubleshooting.md").exampleArchive()
+	c := open(t, "asking.md", "reference/correcting.md", "troubleshooting.md").exampleArchive()
 	c.says(c.quote("lacuna now running_jobs --by site --estimate"), "troon")
 	for _, expr := range []string{
 		"avg_over_time(sum by (site) (running_jobs)[1h:])",

@@ -12,7 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 )
 
-// These follow the tables of failures in docs/backup.md, and "The cluster answers 503" in docs/troubleshooting.md.
+// These follow the tables of failures in docs/operations.md and docs/reference/backup.md, and docs/troubleshooting.md.
 
 const trustDisk = "--trust-disk"
 
@@ -25,7 +25,7 @@ func (c *cluster) goesOnWithoutAPeer(nodes ...*node) {
 }
 
 func TestStartingNodesThatHaveCrashed(t *testing.T) {
-	c := open(t, "backup.md").found(3)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 	for _, crashed := range [][]*node{c.nodes[:1], c.nodes} {
 		c.write(3)
 		c.crash(crashed...)
@@ -35,7 +35,7 @@ func TestStartingNodesThatHaveCrashed(t *testing.T) {
 }
 
 func TestReplacingEachDiskInTurn(t *testing.T) {
-	c := open(t, "backup.md").found(3)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 	for _, n := range c.nodes {
 		c.crash(n)
 		c.wipe(n)
@@ -46,7 +46,7 @@ func TestReplacingEachDiskInTurn(t *testing.T) {
 }
 
 func TestStartingOnASnapshot(t *testing.T) {
-	c := open(t, "backup.md").found(3)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 	n := c.nodes[0]
 	c.must(n.Signal(syscall.SIGSTOP))
 	c.await("the node is frozen long enough for a copy", func() error { _, err := c.try("rm -rf snapshot; cp -a real-n1 snapshot"); return err })
@@ -62,7 +62,7 @@ func TestStartingOnASnapshot(t *testing.T) {
 }
 
 func TestRemovingAMachineThatIsGoneForGood(t *testing.T) {
-	c := open(t, "backup.md").found(4, "--replace-after", "2s")
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(4, "--replace-after", "2s")
 	stop := c.traffic()
 	c.crash(c.nodes[0])
 	c.shares(0, 48, 48, 48)
@@ -75,7 +75,7 @@ func TestRemovingAMachineThatIsGoneForGood(t *testing.T) {
 }
 
 func TestStartingANewMachineUnderTheOldName(t *testing.T) {
-	c := open(t, "backup.md").found(3)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 	n := c.nodes[0]
 	c.crash(n)
 	c.wipe(n)
@@ -89,7 +89,7 @@ func TestStartingANewMachineUnderTheOldName(t *testing.T) {
 }
 
 func TestAddingAFourthNodeAndRemovingTheDeadOne(t *testing.T) {
-	c := open(t, "backup.md").found(3)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 	c.crash(c.nodes[0])
 	stop := c.traffic()
 	n4 := c.add()
@@ -103,7 +103,7 @@ func TestAddingAFourthNodeAndRemovingTheDeadOne(t *testing.T) {
 }
 
 func TestDamagedFilesNeedNothing(t *testing.T) {
-	c := open(t, "backup.md").found(3)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 	n, damaged := c.nodes[0], 0
 	c.stop(n)
 	c.must(filepath.WalkDir(n.Dir, func(path string, entry fs.DirEntry, err error) error {
@@ -129,7 +129,7 @@ func TestDamagedFilesNeedNothing(t *testing.T) {
 }
 
 func TestBringingBackOneOfTwoNodes(t *testing.T) {
-	c := open(t, "backup.md").found(3)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 	c.crash(c.nodes[0])
 	c.goesOnWithoutAPeer(c.nodes[1:]...)
 	c.write(1)
@@ -142,7 +142,7 @@ func TestBringingBackOneOfTwoNodes(t *testing.T) {
 }
 
 func TestACrashBesideAPeerThatHasJustFallenSilent(t *testing.T) {
-	c := open(t, "backup.md").found(3)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 	c.must(c.nodes[2].Signal(syscall.SIGSTOP))
 	c.crash(c.nodes[0])
 	c.start(c.nodes[0])
@@ -152,7 +152,7 @@ func TestACrashBesideAPeerThatHasJustFallenSilent(t *testing.T) {
 }
 
 func TestALostDiskBesideAReboot(t *testing.T) {
-	c := open(t, "backup.md").found(3)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 	c.crash(c.nodes...)
 	c.reboot(c.nodes...)
 	c.wipe(c.nodes[1])
@@ -183,7 +183,7 @@ func TestARebootBesideAPeerThatHasJustFallenSilent(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := open(t, "backup.md").found(3)
+			c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 			c.must(c.nodes[2].Signal(syscall.SIGSTOP))
 			c.crash(c.nodes[0])
 			c.reboot(c.nodes[0])
@@ -198,7 +198,7 @@ func TestARebootBesideAPeerThatHasJustFallenSilent(t *testing.T) {
 func TestReturningAfterAnotherNodeHasDied(t *testing.T) {
 	for name, emptied := range map[string]bool{"the dead one comes back": false, "its disk is empty": true} {
 		t.Run(name, func(t *testing.T) {
-			c := open(t, "backup.md").found(3)
+			c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 			away, dead := c.nodes[0], c.nodes[1]
 			c.crash(away)
 			c.goesOnWithoutAPeer(c.nodes[1:]...)
@@ -216,7 +216,7 @@ func TestReturningAfterAnotherNodeHasDied(t *testing.T) {
 }
 
 func TestReturningAfterAnotherOfFourNodesHasDied(t *testing.T) {
-	c := open(t, "backup.md").found(4)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(4)
 	away := c.nodes[0]
 	c.crash(away)
 	c.voters()
@@ -229,7 +229,7 @@ func TestReturningAfterAnotherOfFourNodesHasDied(t *testing.T) {
 func TestRestartingAllNodesBesideALostZone(t *testing.T) {
 	for _, remedy := range []string{"the zone comes back", "a disk is trusted"} {
 		t.Run(remedy, func(t *testing.T) {
-			c := open(t, "backup.md").plan("real", 4)
+			c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").plan("real", 4)
 			for i, zone := range []string{"a", "a", "b", "c"} {
 				c.nodes[i].flags["--zone"] = zone
 			}
@@ -255,7 +255,7 @@ func TestRestartingAllNodesBesideALostZone(t *testing.T) {
 func TestStartingTheSecondOfThreeThatWereStoppedInTurn(t *testing.T) {
 	for name, emptied := range map[string]bool{"on its own disk": false, "on an empty disk": true} {
 		t.Run(name, func(t *testing.T) {
-			c := open(t, "backup.md").found(3)
+			c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 			c.stop(c.nodes[0])
 			c.sound()
 			c.stop(c.nodes[1])
@@ -274,7 +274,7 @@ func TestStartingTheSecondOfThreeThatWereStoppedInTurn(t *testing.T) {
 func TestBringingBackAFormerHolder(t *testing.T) {
 	for name, emptied := range map[string]bool{"on its own disk": false, "on an empty disk": true} {
 		t.Run(name, func(t *testing.T) {
-			c := open(t, "backup.md").found(4)
+			c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(4)
 			former, restarted := c.nodes[0], c.nodes[1]
 			c.run("lacuna node drain --no-wait " + former.Name)
 			c.members("a seat has changed hands", func(m []client.Member) bool { return m[0].Replicas < 36 })
@@ -316,7 +316,7 @@ func (c *cluster) trustStoppedShards() {
 }
 
 func TestGoingOnAfterTwoLostDisks(t *testing.T) {
-	c := open(t, "backup.md").found(3)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").found(3)
 	// The third node lacks the last rounds, which the backup has.
 	c.crash(c.nodes[2])
 	c.write(3)
@@ -333,7 +333,7 @@ func TestGoingOnAfterTwoLostDisks(t *testing.T) {
 
 // Nodes of one zone share no shard, so the two of zone a may both lose their disks.
 func TestStartingMostVotersOnEmptyDisks(t *testing.T) {
-	c := open(t, "backup.md").plan("real", 4)
+	c := open(t, "operations.md", "reference/backup.md", "reference/cluster.md").plan("real", 4)
 	for i, zone := range []string{"a", "a", "b", "c"} {
 		c.nodes[i].flags["--zone"] = zone
 	}

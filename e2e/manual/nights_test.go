@@ -61,7 +61,7 @@ func (d *desk) awaitMore(had []string, beginnings ...string) (lines []string) {
 
 func TestRecoveringFromALostCluster(t *testing.T) {
 	const hour = int64(client.Hour)
-	d := open(t, "backup.md")
+	d := open(t, "operations.md", "reference/backup.md", "reference/cluster.md")
 	c := d.foundSecured()
 	here := []string{"/srv/backups/", "backups/", "https://new:7700", c.nodes[0].URL}
 	everyNight := func() string {
@@ -114,7 +114,7 @@ func TestNightsInABucket(t *testing.T) {
 	if err != nil || server.Host == "" {
 		t.Skip("runs only with .ci/with-s3")
 	}
-	d := open(t, "backup.md")
+	d := open(t, "operations.md", "reference/backup.md", "reference/cluster.md")
 	cfg := objects.S3Config{Endpoint: "http://" + server.Host, AccessKey: server.User.Username()}
 	cfg.SecretKey, _ = server.User.Password()
 	place := fmt.Sprint("s3:/", server.Path, "/run-", time.Now().UnixNano())

@@ -14,7 +14,7 @@ import (
 )
 
 func TestStartingANodeOfUpAgainAsItSays(t *testing.T) {
-	d := open(t, "operations.md")
+	d := open(t, "operations.md", "reference/cluster.md")
 	reserved, err := ports.Reserve(6)
 	d.must(err)
 	defer reserved.Close()
@@ -48,7 +48,7 @@ func TestStartingANodeOfUpAgainAsItSays(t *testing.T) {
 }
 
 func TestRestartingOneNodeAtATime(t *testing.T) {
-	c := open(t, "operations.md").found(3)
+	c := open(t, "operations.md", "reference/cluster.md").found(3)
 	stop := c.traffic()
 	for _, n := range c.nodes {
 		c.stop(n)
@@ -60,7 +60,7 @@ func TestRestartingOneNodeAtATime(t *testing.T) {
 }
 
 func TestUpgradingBesideADeadMember(t *testing.T) {
-	c := open(t, "operations.md").found(4)
+	c := open(t, "operations.md", "reference/cluster.md").found(4)
 	c.crash(c.nodes[0])
 	c.quote("remove a dead member first")
 	c.step("lacuna node remove NAME", "NAME", "n1")
@@ -77,7 +77,7 @@ func TestUpgradingBesideADeadMember(t *testing.T) {
 }
 
 func TestAddingDrainingAndRetiringNodes(t *testing.T) {
-	c := open(t, "operations.md").found(3)
+	c := open(t, "operations.md", "reference/cluster.md").found(3)
 	stop := c.traffic()
 	n1, n4 := c.nodes[0], c.add()
 	n4.flags["--peers"] = peers(n1, n4)
@@ -109,7 +109,7 @@ func TestAddingDrainingAndRetiringNodes(t *testing.T) {
 }
 
 func TestAddingANodeThatLeavesItsOwnEntryOut(t *testing.T) {
-	c := open(t, "operations.md").found(3)
+	c := open(t, "operations.md", "reference/cluster.md").found(3)
 	c.start(c.add("--peers", peers(c.nodes[1])))
 	c.shares(36, 36, 36, 36)
 	c.says(c.quote("lacuna node list"), c.nodes[3].flags["--peer-listen"])
@@ -117,7 +117,7 @@ func TestAddingANodeThatLeavesItsOwnEntryOut(t *testing.T) {
 }
 
 func TestChangingANodesAddressAndZone(t *testing.T) {
-	c := open(t, "operations.md").found(3)
+	c := open(t, "operations.md", "reference/cluster.md").found(3)
 	stop, n := c.traffic(), c.nodes[2]
 	c.stop(n)
 	n.flags["--peer-listen"], n.flags["--zone"] = c.address(), "rack9"
@@ -134,7 +134,7 @@ func TestChangingANodesAddressAndZone(t *testing.T) {
 }
 
 func TestMovingAllNodesAtOnce(t *testing.T) {
-	c := open(t, "operations.md").found(3)
+	c := open(t, "operations.md", "reference/cluster.md").found(3)
 	c.stop(c.nodes...)
 	for _, n := range c.nodes {
 		n.flags["--peer-listen"], n.flags["--listen"] = c.address(), c.address()
@@ -147,7 +147,7 @@ func TestMovingAllNodesAtOnce(t *testing.T) {
 }
 
 func TestRehearsingOnACopy(t *testing.T) {
-	d := open(t, "operations.md")
+	d := open(t, "operations.md", "reference/cluster.md")
 	real, trial := d.found(3), d.plan("trial", 3)
 	real.stop(real.nodes...)
 	for i, n := range real.nodes {

@@ -58,7 +58,7 @@ func TestSettingUpAcrossMachines(t *testing.T) {
 }
 
 func TestAddingAHostName(t *testing.T) {
-	c := open(t, "security.md").foundSecured()
+	c := open(t, "reference/security.md").foundSecured()
 	stop := c.traffic()
 	c.run(c.quote("lacuna init") + " --host a4.example.org")
 	c.handOut(credentials)
@@ -79,7 +79,7 @@ func (c *cluster) replaceAdminToken() {
 }
 
 func TestReplacingALostAdminToken(t *testing.T) {
-	c := open(t, "security.md").foundSecured()
+	c := open(t, "reference/security.md").foundSecured()
 	old := c.tokens()[0]
 	c.run("cp " + credentials + "/admin.token lost.token")
 	c.replaceAdminToken()
@@ -95,7 +95,7 @@ func TestReplacingALostAdminToken(t *testing.T) {
 }
 
 func TestSecuringAClusterThatBeganOnLoopback(t *testing.T) {
-	c := open(t, "security.md").found(3)
+	c := open(t, "reference/security.md").found(3)
 	c.step(initLine)
 	c.stop(c.nodes...)
 	c.handOut(credentials)
@@ -128,7 +128,7 @@ func (c *cluster) thiefIsOut() {
 }
 
 func TestRecoveringFromATheftWhileServing(t *testing.T) {
-	c := open(t, "security.md").foundSecured()
+	c := open(t, "reference/security.md").foundSecured()
 	c.steal()
 	older := c.tokens()
 	stop := c.traffic()
@@ -151,7 +151,7 @@ func TestRecoveringFromATheftWhileServing(t *testing.T) {
 }
 
 func TestLockingAThiefOutAtOnce(t *testing.T) {
-	c := open(t, "security.md").foundSecured()
+	c := open(t, "reference/security.md").foundSecured()
 	c.steal()
 	older := c.tokens()
 	c.run(c.quote(initLine) + " fresh")
@@ -167,7 +167,7 @@ func TestLockingAThiefOutAtOnce(t *testing.T) {
 }
 
 func TestRenewingAnAgentsToken(t *testing.T) {
-	c := open(t, "security.md").foundSecured()
+	c := open(t, "reference/security.md").foundSecured()
 	c.run(c.quote("lacuna token create ayr-agents --role write --site ayr,troon") + " >agent.token")
 	a := c.agent("n1.ayr", "--token-file agent.token")
 	a.allSaved()
@@ -178,7 +178,7 @@ func TestRenewingAnAgentsToken(t *testing.T) {
 }
 
 func TestASiteRunsItselfAndIsSetRightAfterAMisuse(t *testing.T) {
-	c := open(t, "security.md").foundSecured()
+	c := open(t, "reference/security.md").foundSecured()
 	c.run(c.quote("lacuna token create ayr-agents --role write --site ayr,troon") + " >site.token")
 	c.importTwoHours("running_jobs", "n1.ayr", c.origin)
 	c.importTwoHours("running_jobs", "n2.ayr", c.origin-32*day)

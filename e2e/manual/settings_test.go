@@ -3,7 +3,7 @@ package manual
 import "testing"
 
 func TestChangingTheRetention(t *testing.T) {
-	c := open(t, "operations.md").found(3)
+	c := open(t, "reference/retention.md", "operations.md").found(3)
 	question := c.importTwoHours("imported", "i1", c.origin-50*day)
 	c.says(c.quote("lacuna retention"), "90d")
 	c.fails(c.quote("lacuna retention set 30d"), "--yes")

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// These follow docs/bringing-in-a-site.md, but take a reading each second.
+// These follow docs/agent.md, docs/prometheus.md and docs/history.md, but take a reading each second.
 
 // exporter serves a counter of node_exporter and a gauge of Slurm, and returns its address.
 func (d *desk) exporter() string {
@@ -24,16 +24,18 @@ func (d *desk) exporter() string {
 	return server.Listener.Addr().String()
 }
 
-// block returns the code block of the first page that has some words, with pairs of placeholders and what stands for them.
+// block returns the pages' first code block that has some words, with pairs of placeholders and what stands for them.
 func (d *desk) block(words string, pairs ...string) string {
 	d.Helper()
-	for _, block := range fenced.FindAllString(d.read(filepath.Join(docs, d.pages[0])), -1) {
-		if strings.Contains(block, words) {
-			_, body, _ := strings.Cut(strings.TrimSuffix(block, "\n```"), "\n")
-			return d.quote(body, pairs...)
+	for _, page := range d.pages {
+		for _, block := range fenced.FindAllString(d.read(filepath.Join(docs, page)), -1) {
+			if strings.Contains(block, words) {
+				_, body, _ := strings.Cut(strings.TrimSuffix(block, "\n```"), "\n")
+				return d.quote(body, pairs...)
+			}
 		}
 	}
-	d.Fatalf("%s has no block with %q", d.pages[0], words)
+	d.Fatalf("none of %s has a block with %q", d.pages, words)
 	return ""
 }
 
@@ -54,7 +56,7 @@ func (d *desk) leaveRunning(line string) {
 }
 
 func TestAgentsScrapeExporters(t *testing.T) {
-	c := open(t, "bringing-in-a-site.md", "asking.md", "quick-start.md").emptyArchive()
+	c := open(t, "agent.md", "asking.md", "quick-start.md").emptyArchive()
 	c.leaveRunning(c.block("--preset node_exporter", "127.0.0.1:9100", c.exporter()) + " --period 1s --spool a --machine a")
 	c.leaveRunning(c.block("--scrape slurm=", "127.0.0.1:9341", c.exporter()) + " --period 1s --spool b --machine b")
 	c.awaitSaying(c.block("lacuna eval"), "idle")
@@ -64,7 +66,7 @@ func TestAgentsScrapeExporters(t *testing.T) {
 }
 
 func TestARelayScrapesASite(t *testing.T) {
-	c := open(t, "bringing-in-a-site.md").emptyArchive()
+	c := open(t, "prometheus.md", "agent.md", "history.md").emptyArchive()
 	c.save("relay.yml", c.block("# relay.yml", "wn001:9100", c.exporter(), "head:9341", c.exporter()))
 	c.says(c.quote("lacuna relay --config relay.yml --dry-run"), "slurm_jobs")
 	c.run("sed -i s/30s/1s/ relay.yml")
@@ -79,7 +81,7 @@ func TestPrometheusSendsThePresentAndItsPastIsCopied(t *testing.T) {
 	if _, err := exec.LookPath("prometheus"); err != nil {
 		t.Skip("prometheus is not installed")
 	}
-	c := open(t, "bringing-in-a-site.md").emptyArchive()
+	c := open(t, "prometheus.md", "agent.md", "history.md").emptyArchive()
 	exporter, relay, prometheus := c.exporter(), c.address(), c.address()
 
 	var past strings.Builder

@@ -15,7 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/node"
 )
 
-// These follow the procedures of docs/security.md and docs/troubleshooting.md, and the check of docs/backup.md.
+// These follow the procedures of docs/reference/security.md and docs/troubleshooting.md, and the check of docs/reference/backup.md.
 
 // initIn runs lacuna init, and returns the flags of an administrator.
 func (o operator) initIn(dir string) (admin string) {
@@ -105,7 +105,7 @@ func TestReplacingALostAdminToken(t *testing.T) {
 
 func TestTakingBackWithTheManualsOwnLine(t *testing.T) {
 	t.Parallel()
-	line := regexp.MustCompile(`echo '(.*take_back.*)' \| lacuna (.*)`).FindStringSubmatch(readText(t, "../../docs/security.md"))
+	line := regexp.MustCompile(`echo '(.*take_back.*)' \| lacuna (.*)`).FindStringSubmatch(readText(t, "../../docs/reference/security.md"))
 	if line == nil {
 		t.Fatal("the manual has no such line")
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// These follow the procedures of docs/backup.md and docs/operations.md.
+// These follow the procedures of docs/reference/backup.md and docs/operations.md.
 
 const firstHour = `query jobs --over avg --match {site="ayr"} --from 2026-01-01T00:00:00Z --to 2026-01-01T01:00:00Z --format csv`
 

@@ -48,7 +48,7 @@ func TestCollectorsThatHangFail(t *testing.T) {
 
 // The manual's own lines run against a scontrol that fails, or tells of PrivateData.
 func TestTheSlurmRecipesGiveNoZeroThatTheyCannotKnow(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/bringing-in-a-site.md")
+	manual, err := os.ReadFile("../../../docs/reference/batch-systems.md")
 	recipes := regexp.MustCompile(`--(?:running-jobs|queue-length) '([^']*squeue[^']*)'`).FindAllSubmatch(manual, -1)
 	if err != nil || len(recipes) != 2 {
 		t.Fatalf("found %d recipes, %v", len(recipes), err)

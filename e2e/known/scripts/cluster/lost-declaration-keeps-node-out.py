@@ -16,7 +16,7 @@ seen = len(c.log(other)); c.start(other)
 ok = until(joined, 8)
 got = "that it does" if ok else c.why(other)
 def as_advised(): need(until(lambda: c.wait(c.founders, 3) or follow_advice(c, c.founders, 3), 90), "the advice of /v1/ready did not help")
-if not ok:  # the steps of docs/backup.md for a folder that was set aside
+if not ok:  # the steps of docs/reference/backup.md for a folder that was set aside
     c.says(other, "aside"); c.stop(*c.founders)
     for i in voters: c.keep_copy(i); c.wipe(i)
     c.start(*c.founders); as_advised()
