@@ -149,7 +149,7 @@ A storm is the backlog of many sites that reconnect at once.
 | What does a monthly report need? | [availability](availability.md) | [calendar steps](calendar.md) |
 | Why does the node draw the charts? | [the web page](web-page.md) | |
 | Who may do what? | [credentials in one step](credentials.md) | [sites that run themselves](site-tokens.md); [changing the CA](changing-the-ca.md); [a key for each node](node-keys.md) |
-| How is the manual laid out? | [by task](manual-by-task.md) | [a first reading](a-first-reading.md) |
+| How is the manual laid out? | [nine pages](nine-pages.md) | [by task](manual-by-task.md); [a first reading](a-first-reading.md) |
 | How is the code laid out? | [folders by role](layout.md) | |
 | What did each release change? | [the first five](earlier-releases.md) | |
 
