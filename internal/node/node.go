@@ -93,6 +93,9 @@ func Start(cfg Config) (_ *Node, err error) {
 			return nil, err
 		}
 	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
 	n := &Node{cfg: cfg, log: cfg.Logger, registry: prometheus.NewRegistry()}
 	if n.lock, err = lockFolder(cfg.Dir); err != nil {
 		return nil, err

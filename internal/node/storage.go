@@ -20,7 +20,7 @@ const sealAfter = 92 * model.Day
 
 func (n *Node) storeOptions() store.Options {
 	mayConvert := func(bytes int64) bool { return n.room.mayConvert(n.diskUse(), bytes) }
-	o := store.Options{Format: n.format, Cohorts: n.cohorts, MayConvert: mayConvert, Horizons: n.horizons}
+	o := store.Options{Format: n.format, Cohorts: n.cohorts, MayConvert: mayConvert, Horizons: n.horizons, Recalled: n.recalled}
 	o.HasRoom = func(bytes int64) bool { return n.diskUse().spare() >= bytes }
 	o.SealBefore = func() int64 { return n.keeper.Now().UnixMilli() - sealAfter }
 	if n.cfg.SealAtOnce {
@@ -34,6 +34,14 @@ func (n *Node) format() int {
 		return 2
 	}
 	return 3
+}
+
+// recalled is [store.Options.Recalled]. Only a wrong clock can have put a horizon in the future.
+func (n *Node) recalled(horizon int64) int64 {
+	if own := n.keeper.Current().Horizon; 0 < own && own < horizon && horizon > n.cfg.Now().UnixMilli() {
+		return own
+	}
+	return horizon
 }
 
 // horizons is [store.Options.Horizons]. Deleting waits until the questions that were planned before have ended.

@@ -87,6 +87,8 @@ func (s *Shard) expiry(horizon int64, mayForget MayForget, disk vfs.FS) *Chore {
 	}
 	c.commit = func() error {
 		switch {
+		case s.recalled(horizon) != horizon: // the days that it would delete are taking readings again
+			return nil
 		case old == nil && s.keptFrom() == s.savedHorizon:
 			return nil
 		case old == nil:
@@ -196,15 +198,14 @@ func markAt(id model.SourceID, period, epoch, through, count int64) model.Fact {
 		Epoch: epoch, Seq: count, Time: through}
 }
 
-func (s *Shard) raiseHorizon(horizon int64) int64 {
+func (s *Shard) raiseHorizon(horizon int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.horizon = max(s.horizon, horizon)
-	return s.horizon
+	s.horizon = max(s.recalled(s.horizon), s.recalled(horizon))
 }
 
 func (s *Shard) keptFrom() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.horizon
+	return s.recalled(s.horizon)
 }

@@ -25,7 +25,7 @@ func (s *Shard) wantsFiles(day, bytes int64) bool {
 		own += s.headBytes / outweighs // a reading takes over twenty times as much there
 	}
 	// A thinned day would come back whole from a peer that is behind, and then go back to that.
-	return day*model.Day >= max(s.horizon, s.thinnedTo.Load()) && (own == 0 || bytes > own+leastGain)
+	return day*model.Day >= max(s.recalled(s.horizon), s.thinnedTo.Load()) && (own == 0 || bytes > own+leastGain)
 }
 
 func partsOf(parts []*part, day int64) []*part {

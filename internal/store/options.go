@@ -23,6 +23,8 @@ type Options struct {
 	// Horizons returns those of single metrics: by told, pulls ask for nothing earlier, and by due, [Shard.Thin] deletes.
 	// There must be none while any node may go back to a program without format 3.
 	Horizons func() (told, due Horizons)
+	// Recalled returns a horizon, unless that lies in the future and the inventory has an earlier one. It must be quick.
+	Recalled func(horizon int64) int64
 	// Room is the memory for series that the shard shares with the others of its node. Nil has no limits.
 	Room *series.Room
 	// VolumeDays is how many days a volume of the index has, if not 16. It is for tests.

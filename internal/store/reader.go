@@ -143,7 +143,7 @@ func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error 
 	}
 	s.readers.Add(1)
 	from, to := overlapping(s.parts, span)
-	r.shard, r.horizon, r.parts, r.loader = s, s.horizon, s.parts[from:to], s.shelf.loader()
+	r.shard, r.horizon, r.parts, r.loader = s, s.recalled(s.horizon), s.parts[from:to], s.shelf.loader()
 	retain(r.parts)
 	return nil
 }

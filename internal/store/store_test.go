@@ -55,6 +55,8 @@ type replica struct {
 	// sealedTo is the time before which holes stay on disk, if that is not all days but the last.
 	sealedTo int64
 	horizons store.Horizons
+	// recallTo, if set, is the latest horizon that does not lie in the future.
+	recallTo int64
 	facts    []model.Fact
 	// mayRefuse lets each read of verify report damage. One that does not must still be right.
 	mayRefuse bool
@@ -74,6 +76,7 @@ func (r *replica) options() store.Options {
 		Format:     func() int { return cmp.Or(r.format, store.NewestFormat) },
 		SealBefore: func() int64 { return cmp.Or(r.sealedTo, origin+(days-1)*model.Day) }, VolumeDays: 1, Room: r.room,
 		Horizons: func() (_, _ store.Horizons) { return r.horizons, r.horizons },
+		Recalled: func(horizon int64) int64 { return min(horizon, cmp.Or(r.recallTo, horizon)) },
 		Cohorts: func(ids []model.SourceID, dst []uint64) {
 			for i, id := range ids {
 				dst[i] = uint64(id.Machine() % 7 / 5)

@@ -196,7 +196,7 @@ func (e *Engine) countHeads() {
 func (e *Engine) housekeep() {
 	whole, merged := e.Ready() == nil, true
 	for _, r := range e.all() {
-		r.store.Recall(e.horizon.Load(), e.clock.Load()) // also while it starts, or its peers would take it over
+		r.store.Recall()
 		r.store.CloseOld()
 		// A start must write, so on a full disk it ends only once days have been deleted.
 		serving, cramped := r.serving.Load(), r.cramped.Swap(false) || vfs.IsFull(e.DiskError())
