@@ -64,8 +64,9 @@ type attempt struct {
 	overdue bool
 	// sound is when the node of a question that waits last seemed in good health.
 	sound time.Time
-	// stuck says why the attempt was given up for another at the same node, if it was.
-	stuck error
+	// stuck says why the attempt was given up for another at the same node, if it was. Timeouts counts such attempts.
+	stuck    error
+	timeouts int
 	// next is the earliest time of the next attempt. There is none if final is set.
 	next  time.Time
 	final bool

@@ -20,6 +20,8 @@ type fakeNode struct {
 	dead, frozen bool
 	// hangsUp sheds every handshake.
 	hangsUp bool
+	// stale counts the idle connections that have died without a word. Each swallows a request.
+	stale int
 	// distance delays every reply.
 	distance time.Duration
 	serve    http.HandlerFunc
@@ -46,6 +48,10 @@ func (f fakeNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	n, probe := f[r.URL.Host], r.URL.Path == "/v1/ready"
 	n.mu.Lock()
 	hangsUp, dead, serve, distance := n.hangsUp, n.dead, n.serve, n.distance
+	swallowed := !probe && !dead && n.stale > 0
+	if swallowed {
+		n.stale--
+	}
 	if !probe {
 		n.calls = append(n.calls, time.Now())
 	} else {
@@ -57,6 +63,10 @@ func (f fakeNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if hangsUp {
 		return nil, &net.OpError{Op: "dial", Err: &net.OpError{Op: "remote error", Err: io.ErrClosedPipe}}
+	}
+	if swallowed {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
 	}
 	w := httptest.NewRecorder()
 	if !probe {
@@ -73,6 +83,12 @@ func (f fakeNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	return w.Result(), nil
+}
+
+func (f fakeNetwork) CloseIdleConnections() {
+	for _, n := range f {
+		n.set(func() { n.stale = 0 })
+	}
 }
 
 // pass lets virtual time go by.

@@ -13,10 +13,10 @@ const (
 )
 
 // leaveIfStuck gives up a producer's attempt whose connection may have died without a word, which probes on
-// other connections cannot show. Each further attempt gets twice as long, so a slow node is served in the end.
+// other connections cannot show. Each attempt that is given up doubles the next one's time, so a slow node is served in the end.
 func (k *call) leaveIfStuck(i int, now time.Time) {
 	a, since := &k.attempts[i], k.attempts[i].began
-	if !k.req.producing || k.req.once {
+	if !k.req.producing || k.req.once || a.stuck != nil {
 		return
 	}
 	if k.quiet {
@@ -31,9 +31,11 @@ func (k *call) leaveIfStuck(i int, now time.Time) {
 	if k.req.paced && !k.req.prompt {
 		limit = backlogStuckAfter
 	}
-	limit = (limit + time.Duration(len(k.req.body))*slowestByteTime) << min(a.failures, 4)
+	limit = (limit + time.Duration(len(k.req.body))*slowestByteTime) << min(a.timeouts, 4)
 	if now.Sub(since) > limit {
 		a.stuck = fmt.Errorf("a request to %s has had no reply for %v", k.client.nodes[i].base, limit.Round(time.Second))
+		a.timeouts++
 		a.cancel()
+		k.client.http.CloseIdleConnections() // whatever killed one connection has probably killed the others
 	}
 }
