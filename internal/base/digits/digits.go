@@ -80,7 +80,7 @@ func AppendInts(b []byte, numbers []int64) []byte {
 		all |= n
 	}
 	at := len(b)
-	b = Reserve(b, len(numbers)*(bits.Len64(uint64(all))/3+2)+Room)
+	b = Reserve(b, len(numbers)*(bits.Len64(uint64(all))/3+2)+wideRoom)
 	if all == 0 { // as most columns of absent readings are
 		const zeros = "0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,"
 		for i := range (2*len(numbers) + len(zeros) - 1) / len(zeros) {
@@ -89,10 +89,13 @@ func AppendInts(b []byte, numbers []int64) []byte {
 		return b[:at+2*len(numbers)]
 	}
 	for len(numbers) > 0 {
-		if accelerated {
-			bytes, taken := intsKernel(&b[at], &numbers[0], len(numbers))
-			at, numbers = at+bytes, numbers[taken:]
+		var bytes, taken int
+		if hasWide && uint64(all) < 1<<24 { // so that nearly all have seven digits at most
+			bytes, taken = wideIntsKernel(&b[at], &numbers[0], len(numbers))
+		} else if accelerated {
+			bytes, taken = intsKernel(&b[at], &numbers[0], len(numbers))
 		}
+		at, numbers = at+bytes, numbers[taken:]
 		some := numbers[:min(len(numbers), betweenKernels)]
 		for _, n := range some {
 			at = PutInt(b, at, n) + 1

@@ -2,9 +2,12 @@ package digits
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -43,19 +46,21 @@ func checkList[T any](t *testing.T, appendAll func([]byte, []T) []byte, put func
 	for _, v := range list {
 		want += spell(t, put, v) + ","
 	}
-	got := appendAll([]byte("["), list)
-	if string(got) != want {
-		t.Fatalf("%v is spelled %s, not %s", list, got, want)
+	defer func(narrow, wide bool) { accelerated, hasWide = narrow, wide }(accelerated, hasWide)
+	for _, way := range [...][2]bool{{accelerated, hasWide}, {accelerated, false}, {}} {
+		accelerated, hasWide = way[0], way[1]
+		got := appendAll([]byte("["), list)
+		if string(got) != want {
+			t.Fatalf("%v is spelled %s, not %s, with the kernels %v", list, got, want, way)
+		}
 	}
 }
 
 func TestListsAreSpelledAsTheirNumbersAre(t *testing.T) {
-	defer func(was bool) { accelerated = was }(accelerated)
-	random, kernels := rand.New(rand.NewPCG(5, 6)), accelerated
-	odd := []float64{math.NaN(), math.Inf(1), math.Inf(-1), math.Copysign(0, -1), -1, 0.25, 1 << 26, 1e8, 1e8 - 1}
-	for round := range 2000 {
-		accelerated = kernels && round%8 > 0
-		figures, size := make([]float64, random.IntN(300)), random.IntN(29)
+	random := rand.New(rand.NewPCG(5, 6))
+	odd := []float64{math.NaN(), math.Inf(1), math.Inf(-1), math.Copysign(0, -1), -1, 0.25, 1 << 26, 1e8, 1e8 - 1, 1e7, 1 << 53}
+	for range 2000 {
+		figures, size := make([]float64, random.IntN(300)), random.IntN(56)
 		numbers := make([]int64, len(figures))
 		for i := range figures {
 			figures[i] = float64(random.IntN(120<<random.IntN(size+1))) / 120
@@ -119,6 +124,32 @@ func TestWholeNumbersAreSpelledAsByStrconv(t *testing.T) {
 			t.Fatalf("%d is spelled %s, and appended as %s", n, got, appended)
 		}
 		checkList(t, AppendInts, PutInt, []int64{n, 0, n / 2, 7})
+	}
+}
+
+func TestAFormIsFilledInUntilARowDoesNotFit(t *testing.T) {
+	before := strings.Repeat("long", 19)
+	form, random := NewForm("},", Place{"", 7}, Place{before, 0}, Place{",b=", 3}, Place{before, 7}), rand.New(rand.NewPCG(7, 8))
+	for range 3000 {
+		rows, want, fitting := make([]Row, random.IntN(20)), "[", 0
+		openings := make([]string, len(rows))
+		for i := range rows {
+			r := &rows[i]
+			openings[i] = strings.Repeat("o", random.IntN(66))
+			for _, number := range [...]int{0, 3, 7} {
+				r[number] = random.Uint32N(tenTo8) >> random.IntN(28)
+			}
+			if random.IntN(20) == 0 {
+				r[random.IntN(len(r))] = [...]uint32{1, tenTo8 - 1, tenTo8, math.MaxUint32}[random.IntN(4)]
+			}
+			if hasWide && fitting == i && openings[i] != "" && len(openings[i]) <= 64 && slices.Max(r[:]) < tenTo8 && r[1]|r[2]|r[4]|r[5]|r[6] == 0 {
+				want, fitting = want+fmt.Sprintf("%s%d%s%d,b=%d%s%d},", openings[i], r[7], before, r[0], r[3], before, r[7]), i+1
+			}
+		}
+		got, taken := form.AppendRows([]byte("["), openings, rows)
+		if string(got) != want || taken != fitting {
+			t.Fatalf("%v gives %d rows %s, not %d rows %s", rows, taken, got, fitting, want)
+		}
 	}
 }
 

@@ -153,12 +153,15 @@ func AppendFigures(b []byte, figures []float64) []byte {
 	const longest, together = len("-0.0000012345678901234567,"), 256 // room for the longest only a few at a time
 	for some := range slices.Chunk(figures, together) {
 		at := len(b)
-		b = Reserve(b, len(some)*longest+Room)
+		b = Reserve(b, len(some)*longest+wideRoom)
 		for len(some) > 0 {
-			if accelerated {
-				bytes, taken := figuresKernel(&b[at], &some[0], len(some))
-				at, some = at+bytes, some[taken:]
+			var bytes, taken int
+			if hasWide {
+				bytes, taken = wideFiguresKernel(&b[at], &some[0], len(some))
+			} else if accelerated {
+				bytes, taken = figuresKernel(&b[at], &some[0], len(some))
 			}
+			at, some = at+bytes, some[taken:]
 			few := some[:min(len(some), betweenKernels)]
 			for _, f := range few {
 				at = PutFloat(b, at, f) + 1

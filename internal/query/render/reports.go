@@ -78,40 +78,59 @@ func appendUsualCounts(b []byte, c *subanswer.ShortCounts) []byte {
 	start := len(b)
 	b = digits.Reserve(b, len(textRoom{}))
 	room := (*textRoom)(b[start:])
-	first, second, length := halves(c.Stored)
+	first, second, length := halves(c[subanswer.Stored])
 	at := room.small(room.lead(0, &storedLead, len(storedText)), first)
 	room.four(at, second)
-	at = room.small(room.lead(at+length, &missingLead, len(missingText)), c.InGaps+c.InTail)
-	at = room.small(room.lead(at, &atLeastLead, len(atLeastText)), c.AtLeast)
-	at = room.small(room.lead(at, &inGapsLead, len(inGapsText)), c.InGaps)
-	at = room.small(room.lead(at, &inTailLead, len(inTailText)), c.InTail)
-	at = room.small(room.lead(at, &gapCountLead, len(gapCountText)), c.Gaps)
-	at = room.small(room.lead(at, &tailCountLead, len(tailCountText)), c.Tails)
+	at = room.small(room.lead(at+length, &missingLead, len(missingText)), c[subanswer.Missing])
+	at = room.small(room.lead(at, &atLeastLead, len(atLeastText)), c[subanswer.AtLeast])
+	at = room.small(room.lead(at, &inGapsLead, len(inGapsText)), c[subanswer.InGaps])
+	at = room.small(room.lead(at, &inTailLead, len(inTailText)), c[subanswer.InTail])
+	at = room.small(room.lead(at, &gapCountLead, len(gapCountText)), c[subanswer.Gaps])
+	at = room.small(room.lead(at, &tailCountLead, len(tailCountText)), c[subanswer.Tails])
 	return b[:start+int(at)]
 }
 
 func isFew(c *subanswer.ShortCounts) bool {
-	return max(uint64(c.InGaps)+uint64(c.InTail), uint64(c.AtLeast|c.Gaps|c.Tails)) < digits.Small && c.Stored < middling
+	most := max(c[subanswer.Missing], c[subanswer.InGaps], c[subanswer.InTail], c[subanswer.AtLeast], c[subanswer.Gaps], c[subanswer.Tails])
+	return most < digits.Small && c[subanswer.Stored] < middling && c[subanswer.Unusual] == 0
 }
+
+// reportForm is a report without holes, after its opening.
+var reportForm = digits.NewForm(endText,
+	digits.Place{Before: storedText, Number: subanswer.Stored},
+	digits.Place{Before: missingText, Number: subanswer.Missing},
+	digits.Place{Before: atLeastText, Number: subanswer.AtLeast},
+	digits.Place{Before: inGapsText, Number: subanswer.InGaps},
+	digits.Place{Before: inTailText, Number: subanswer.InTail},
+	digits.Place{Before: gapCountText, Number: subanswer.Gaps},
+	digits.Place{Before: tailCountText, Number: subanswer.Tails})
 
 // appendJSONReports appends n reports from the first on.
 func (a *Answer) appendJSONReports(b []byte, s *scratch, first, n int) ([]byte, error) {
-	reports, openings := a.Reports[first:][:n], s.openings[:n]
-	a.Prefetch(a.Reports[first+n:])
+	reports, openings, counts := a.Reports[first:][:n], s.openings[:n], s.counts[:n]
 	clear(openings)
 	if len(a.Notes.Targets) == 0 && !a.Plain {
 		a.Machines.Openings(openings, reports)
 	}
-	for i, from := range reports {
-		if first+i == 0 {
-			b = append(b, beforeReports...)
-		} else {
-			b = append(b, ',')
+	a.ReadShortCounts(counts, reports)
+	a.Prefetch(a.Reports[first+n:])
+	if first == 0 {
+		b = append(b, beforeReports...)
+	} else {
+		b = append(b, ',')
+	}
+	for i := 0; i < n; i++ {
+		if !a.Head.HolesListed {
+			var taken int
+			b, taken = reportForm.AppendRows(b, openings[i:], counts[i:])
+			i += taken
 		}
-		var counts subanswer.ShortCounts
-		holes, plain := a.ReadPlainReport(&counts, from)
-		if plain && openings[i] != "" && isFew(&counts) {
-			b = appendUsualCounts(append(b, openings[i]...), &counts)
+		if i == n {
+			break
+		}
+		var holes []byte
+		if openings[i] != "" && isFew(&counts[i]) {
+			b, holes = appendUsualCounts(append(b, openings[i]...), &counts[i]), a.ShortHoles(reports[i])
 		} else {
 			holes = a.readReport(&s.report, first+i)
 			b = appendReport(b, &s.report)
@@ -122,7 +141,7 @@ func (a *Answer) appendJSONReports(b []byte, s *scratch, first, n int) ([]byte, 
 			}
 			b = s.gaps.appendHoles(b, &s.listing)
 		}
-		b = append(b, '}')
+		b = append(b, endText...)
 	}
-	return b, nil
+	return b[:len(b)-len(",")], nil
 }

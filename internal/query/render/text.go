@@ -181,6 +181,7 @@ type scratch struct {
 	series wire.Series
 	// openings are looked up together, so that the waits for them overlap.
 	openings [subanswer.Prefetched]string
+	counts   [subanswer.Prefetched]subanswer.ShortCounts
 	report   wire.Report
 	listing  wire.Report
 	gaps     gapSpeller

@@ -163,14 +163,33 @@ func (s *Set) ReadReport(r *wire.Report, from Report) (holes []byte) {
 	return b[:from.HoleBytes]
 }
 
-// ShortCounts are the counts of a report in which each fits 32 bits.
-type ShortCounts struct{ Stored, InGaps, InTail, AtLeast, Gaps, Tails uint32 }
+// ShortCounts has the low halves of a report's counts, at these indexes.
+type ShortCounts = [8]uint32
 
-// ReadPlainReport sets the counts of a report and returns its encoded holes, unless a count is too large or a flag is set.
-func (s *Set) ReadPlainReport(c *ShortCounts, from Report) (holes []byte, plain bool) {
-	b := s.subanswers[from.subanswer][from.at:]
-	head, le := (*[headSize]byte)(b), binary.LittleEndian
-	c.Stored, c.InGaps, c.InTail = le.Uint32(head[8:]), le.Uint32(head[12:]), le.Uint32(head[16:])
-	c.AtLeast, c.Gaps, c.Tails = le.Uint32(head[20:]), le.Uint32(head[24:]), le.Uint32(head[28:])
-	return b[headSize:][:from.HoleBytes], le.Uint32(head[4:])%holesUnit == 0
+// Unusual is 0 unless a count needs over 32 bits or a flag is set.
+const (
+	Missing = iota
+	Unusual
+	Stored
+	InGaps
+	InTail
+	AtLeast
+	Gaps
+	Tails
+)
+
+// ReadShortCounts sets the counts of some reports.
+func (s *Set) ReadShortCounts(counts []ShortCounts, of []Report) {
+	counts, le := counts[:len(of)], binary.LittleEndian
+	for i, r := range of {
+		head, c := (*[headSize]byte)(s.subanswers[r.subanswer][r.at:]), &counts[i]
+		inGaps, inTail := le.Uint32(head[12:]), le.Uint32(head[16:])
+		c[Missing], c[Unusual], c[Stored], c[InGaps], c[InTail] = inGaps+inTail, le.Uint32(head[4:])%holesUnit, le.Uint32(head[8:]), inGaps, inTail
+		c[AtLeast], c[Gaps], c[Tails] = le.Uint32(head[20:]), le.Uint32(head[24:]), le.Uint32(head[28:])
+	}
+}
+
+// ShortHoles returns the encoded holes of a report that is not [Unusual].
+func (s *Set) ShortHoles(of Report) []byte {
+	return s.subanswers[of.subanswer][of.at+headSize:][:of.HoleBytes]
 }
