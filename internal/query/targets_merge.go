@@ -83,7 +83,7 @@ func (t *targetMerger) addReports(a *render.Answer) error {
 	for i, r := range a.Reports {
 		switch metric := t.rows.Metrics[i]; {
 		case len(a.Head.Unavailable) > 0 && t.leavesOut(r.Machine, metric):
-		case a.Head.HolesListed && r.HoleBytes == 0:
+		case a.Head.HolesListed && r.HoleBytes() == 0:
 			return errUnlisted
 		case metric == 0:
 			reports = append(reports, report{r, known.place(r.Machine), ""})

@@ -76,7 +76,7 @@ func (a *Answer) Text(f Format) *Text {
 	for reports := range slices.Chunk(a.Reports, subanswer.Prefetched) {
 		holeBytes := 0
 		for i := 0; i < len(reports) && usual.holeByte > 0; i++ {
-			holeBytes += int(reports[i].HoleBytes)
+			holeBytes += reports[i].HoleBytes()
 		}
 		bytes := usual.report*len(reports) + usual.holeByte*holeBytes
 		if size+bytes < pieceBytes {
@@ -84,7 +84,7 @@ func (a *Answer) Text(f Format) *Text {
 			continue
 		}
 		for _, r := range reports {
-			add(usual.report + usual.holeByte*int(r.HoleBytes))
+			add(usual.report + usual.holeByte*r.HoleBytes())
 		}
 	}
 	if t.cuts = append(t.cuts, t.items); len(t.cuts) == 2 && t.largest <= 2*pieceBytes {

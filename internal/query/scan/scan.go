@@ -188,8 +188,11 @@ func (s *scan) account(written int) error {
 	return s.Memory.TryGrow(2 * int64(written))
 }
 
+// isTerse tells whether every node can read the shorter forms of columns and reports.
+func (s *scan) isTerse() bool { return s.Inventory.Features >= placement.DatedFeatures }
+
 func (s *scan) run(ctx context.Context, t *task, w *worker) error {
-	w.series.Terse = s.Inventory.Features >= placement.DatedFeatures
+	w.series.Terse = s.isTerse()
 	if t.sheaves != nil {
 		return s.runTotals(ctx, t, w)
 	}

@@ -207,13 +207,12 @@ func (s *scan) writeSheafReports(w *worker, own *sheaf, list bool, sum *subanswe
 	if s.Detail == wire.DetailSummary {
 		return
 	}
-	var tally subanswer.Tally
 	for lane := range own.Lanes.All {
 		machine, n := w.totals.Report(lane)
-		tally.Totals, tally.LimitsBroken = subanswer.Totals(*n), broken.Has(lane)
-		if !tally.LimitsBroken && n.Missing() == 0 {
+		if !broken.Has(lane) && (n.Missing() == 0 || !list && s.writeBrief(w, machine, (*subanswer.Totals)(n))) {
 			continue
 		}
+		tally := subanswer.Tally{Totals: subanswer.Totals(*n), LimitsBroken: broken.Has(lane)}
 		var listing *wire.Report
 		if list {
 			listing = &w.report

@@ -83,14 +83,25 @@ func addHalves(r *wire.Report, b *[halvesSize]byte) {
 
 func half(b *[halvesSize]byte, i int) int64 { return int64(binary.LittleEndian.Uint32(b[4*i:])) }
 
-// Report says where a source's report lies in a [Set]. It has no pointer, since an answer may have millions.
+// Report has a brief report (brief.go), or says where another lies in a [Set]. It has no pointer, since an answer may have millions.
 type Report struct {
 	Machine uint32
-	// HoleBytes is the length of its encoded holes. It is 0 if the replica left them out, because it expected that
-	// the answer would not list them.
-	HoleBytes     uint32
-	subanswer, at uint32
+	// Unless the report is brief, these are the length of its holes, and the index of its subanswer above its place there.
+	first  uint32
+	second uint64
 }
+
+// HoleBytes returns the length of the encoded holes. It is 0 if the replica left them out, because it expected that
+// the answer would not list them.
+func (r Report) HoleBytes() int {
+	if r.isBrief() {
+		return 0
+	}
+	return int(r.first)
+}
+
+// recordOf returns the bytes from the record of a report on, which is not brief.
+func (s *Set) recordOf(r Report) []byte { return s.subanswers[r.second>>32][uint32(r.second):] }
 
 // ReportLists lends the lists of a [Set]. A week of every site has two of 640 KB.
 var ReportLists buffers.Of[Report]
@@ -105,7 +116,7 @@ func (s *Set) skipReports(r *codec.Reader) {
 		flags := uint32(head >> 32)
 		reports = append(reports, Report{})
 		own := &reports[len(reports)-1]
-		own.Machine, own.HoleBytes, own.subanswer, own.at = uint32(head), flags/holesUnit, uint32(last), uint32(at)
+		own.Machine, own.first, own.second = uint32(head), flags/holesUnit, uint64(last)<<32|uint64(at)
 		at += headSize
 		if flags >= flagWide { // as a branch, this lets the next record be read before this one has come from memory
 			at += int(flags / holesUnit)
@@ -124,8 +135,11 @@ func (s *Set) skipReports(r *codec.Reader) {
 // AppendReports appends the records of the set's totals and reports.
 func (s *Set) AppendReports(b []byte) []byte {
 	for _, r := range s.Reports {
-		record := s.subanswers[r.subanswer][r.at:]
-		size := headSize + r.HoleBytes
+		if r.isBrief() {
+			b = r.appendBrief(b)
+			continue
+		}
+		record, size := s.recordOf(r), headSize+r.first
 		if binary.LittleEndian.Uint32(record[4:])&flagWide != 0 {
 			size += halvesSize
 		}
@@ -140,16 +154,25 @@ const Prefetched = 32
 // Prefetch asks memory for the first of some reports. In the order of names they lie all over the subanswers.
 func (s *Set) Prefetch(reports []Report) {
 	var heads [Prefetched]*byte
-	reports = reports[:min(len(reports), Prefetched)]
-	for i, r := range reports {
-		heads[i] = &s.subanswers[r.subanswer][r.at]
+	n := 0
+	for _, r := range reports[:min(len(reports), Prefetched)] {
+		if !r.isBrief() {
+			heads[n], n = &s.recordOf(r)[0], n+1
+		}
 	}
-	vector.PrefetchEach(heads[:len(reports)], headSize-1)
+	vector.PrefetchEach(heads[:n], headSize-1)
 }
 
 // ReadReport sets the counts and the flags of r, and returns its encoded holes.
 func (s *Set) ReadReport(r *wire.Report, from Report) (holes []byte) {
-	b := s.subanswers[from.subanswer][from.at:]
+	if from.isBrief() {
+		var c ShortCounts
+		from.readBrief(&c)
+		r.Stored, r.Missing, r.InGaps, r.InTail = int64(c[Stored]), int64(c[Missing]), int64(c[InGaps]), int64(c[InTail])
+		r.AtLeast, r.GapCount, r.TailCount, r.LimitsBroken, r.HoldUnknown = int64(c[AtLeast]), int64(c[Gaps]), int64(c[Tails]), false, false
+		return nil
+	}
+	b := s.recordOf(from)
 	flags := binary.LittleEndian.Uint32(b[4:])
 	low := (*[halvesSize]byte)(b[8:])
 	r.Stored, r.InGaps, r.InTail, r.AtLeast = half(low, 0), half(low, 1), half(low, 2), half(low, 3)
@@ -160,7 +183,7 @@ func (s *Set) ReadReport(r *wire.Report, from Report) (holes []byte) {
 	}
 	r.Missing = r.InGaps + r.InTail
 	r.LimitsBroken, r.HoldUnknown = flags&flagLimitsBroken != 0, flags&flagHoldUnknown != 0
-	return b[:from.HoleBytes]
+	return b[:from.first]
 }
 
 // ShortCounts has the low halves of a report's counts, at these indexes.
@@ -182,7 +205,12 @@ const (
 func (s *Set) ReadShortCounts(counts []ShortCounts, of []Report) {
 	counts, le := counts[:len(of)], binary.LittleEndian
 	for i, r := range of {
-		head, c := (*[headSize]byte)(s.subanswers[r.subanswer][r.at:]), &counts[i]
+		c := &counts[i]
+		if r.isBrief() {
+			r.readBrief(c)
+			continue
+		}
+		head := (*[headSize]byte)(s.recordOf(r))
 		inGaps, inTail := le.Uint32(head[12:]), le.Uint32(head[16:])
 		c[Missing], c[Unusual], c[Stored], c[InGaps], c[InTail] = inGaps+inTail, le.Uint32(head[4:])%holesUnit, le.Uint32(head[8:]), inGaps, inTail
 		c[AtLeast], c[Gaps], c[Tails] = le.Uint32(head[20:]), le.Uint32(head[24:]), le.Uint32(head[28:])
@@ -191,5 +219,8 @@ func (s *Set) ReadShortCounts(counts []ShortCounts, of []Report) {
 
 // ShortHoles returns the encoded holes of a report that is not [Unusual].
 func (s *Set) ShortHoles(of Report) []byte {
-	return s.subanswers[of.subanswer][of.at+headSize:][:of.HoleBytes]
+	if of.isBrief() {
+		return nil
+	}
+	return s.recordOf(of)[headSize:][:of.first]
 }

@@ -16,6 +16,7 @@ const (
 	tagCells
 	tagReport
 	tagTotals
+	tagBrief
 )
 
 // Stretch is the most cells in a record. A longer row travels in several, so that no node needs all
@@ -98,6 +99,8 @@ func (s *Set) Decode(b []byte) error {
 			s.Groups = append(s.Groups, Group{Machine: r.Uint32(), First: r.Uint32(), Data: sized()})
 		case tagReport:
 			s.skipReports(&r)
+		case tagBrief:
+			s.takeBriefs(&r)
 		case tagTotals:
 			var t Totals
 			for _, v := range t.fields() {

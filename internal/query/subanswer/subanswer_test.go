@@ -1,9 +1,13 @@
 package subanswer
 
 import (
+	"cmp"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -46,15 +50,61 @@ func TestAPartComesBack(t *testing.T) {
 	}
 }
 
+func someBriefs(b []byte) []byte {
+	b, _ = AppendBrief(b, 8, &Totals{1, model.Counts{InGaps: 4, InTail: 3, AtLeast: 2, Gaps: 5, Tails: 6}})
+	b, _ = AppendBrief(b, 9, &Totals{})
+	return b
+}
+
+func TestABriefReportSaysWhatALongOneDoes(t *testing.T) {
+	random, briefs := rand.New(rand.NewPCG(1, 2)), 0
+	var long, mixed []byte
+	for machine := range uint32(5000) {
+		near := func(bits int) int64 { return max(int64(1)<<bits>>random.IntN(3)-random.Int64N(3), 0) }
+		tally := Tally{Totals: Totals{near(storedBits), model.Counts{InGaps: near(absentBits), InTail: near(absentBits), Gaps: near(holeBits), Tails: near(holeBits)}}}
+		tally.AtLeast = tally.InGaps - near(unsureBits)
+		long = AppendReport(long, machine, &tally, nil)
+		b, ok := AppendBrief(mixed, machine, &tally.Totals)
+		if ok {
+			mixed, briefs = b, briefs+1
+		} else {
+			mixed = AppendReport(b, machine, &tally, nil)
+		}
+	}
+	var want, first, got Set
+	err := cmp.Or(want.Decode(long), first.Decode(mixed), got.Decode(first.AppendReports(nil)))
+	if err != nil || len(got.Reports) != len(want.Reports) || briefs < 1000 || briefs > 4000 {
+		t.Fatalf("%d reports came of %d, with %d brief ones: %v", len(got.Reports), len(want.Reports), briefs, err)
+	}
+	wantCounts, gotCounts := make([]ShortCounts, len(want.Reports)), make([]ShortCounts, len(want.Reports))
+	want.ReadShortCounts(wantCounts, want.Reports)
+	got.ReadShortCounts(gotCounts, got.Reports)
+	for i, r := range got.Reports {
+		wantReport, gotReport := wire.Report{}, wire.Report{LimitsBroken: true, HoldUnknown: true}
+		want.ReadReport(&wantReport, want.Reports[i])
+		holes := len(got.ReadReport(&gotReport, r)) + r.HoleBytes() + len(got.ShortHoles(r))
+		if r.Machine != uint32(i) || !reflect.DeepEqual(gotReport, wantReport) || gotCounts[i] != wantCounts[i] || holes > 0 {
+			t.Fatalf("report %d is %+v and %v, not %+v and %v", i, gotReport, gotCounts[i], wantReport, wantCounts[i])
+		}
+	}
+	whole := goldentest.Compare(t, "brief-reports", "1", someBriefs(nil))
+	for n := range len(whole) {
+		if (new(Set).Decode(whole[:n]) == nil) != (n%briefSize == 0) {
+			t.Errorf("the first %d bytes of two brief reports are judged wrongly", n)
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(somePart())
+	f.Add(someBriefs(somePart()))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var p Set
 		if p.Decode(b) != nil {
 			return
 		}
 		for _, r := range p.Reports {
-			if len(p.ReadReport(new(wire.Report), r)) > len(b)-headSize {
+			if len(p.ReadReport(new(wire.Report), r)) > max(len(b)-headSize, 0) {
 				t.Fatalf("a report is longer than its subanswer: %+v", r)
 			}
 		}
