@@ -21,6 +21,8 @@ func wideFiguresKernel(text *byte, figures *float64, n int) (bytes, taken int)
 
 // figureOrder has the places of the bytes of two figures, in two vectors. The first has 16 digits of each figure. The second has
 // 8 more, then a point for either place between those groups, a comma and zeros.
+//
+//nolint:unused // wideFiguresKernel reads it
 var figureOrder = func() (order [64]byte) {
 	const third, firstPoint, secondPoint, comma, zero = 64, 72, 73, 74, 75
 	one := [32]byte{
