@@ -17,6 +17,7 @@ type nodeCmd struct {
 	Drain    nodeDrainCmd    `cmd:"" help:"Move a node's replicas to the others. It stays a member."`
 	Remove   nodeRemoveCmd   `cmd:"" help:"Drain a node, running or dead, and take it out of the cluster."`
 	Activate nodeActivateCmd `cmd:"" help:"Undo a drain, so that the node takes its share again."`
+	Trust    nodeTrustCmd    `cmd:"" help:"Vouch that the disk of a node that waits is its latest, as --trust-disk does, while the node keeps running."`
 }
 
 type nodeListCmd struct {

@@ -141,26 +141,35 @@ func Start(cfg Config) (_ *Node, err error) {
 	return n, nil
 }
 
-// Serve runs a node until ctx ends or the node fails. A node that finds itself put back in time starts again.
+// Serve runs a node until ctx ends or the node fails. A node starts again if it finds itself put back in time, or gets the word of [Trust].
 func Serve(ctx context.Context, cfg Config) error {
 	for {
 		n, err := Start(cfg)
 		if err != nil {
 			return err
 		}
-		if err := n.Run(ctx); !errors.Is(err, peer.ErrPutBack) || ctx.Err() != nil {
+		running, stop := context.WithCancelCause(ctx)
+		var watching sync.WaitGroup
+		watching.Go(func() { n.awaitTrust(running, func() { stop(errTrusted) }) })
+		err = n.Run(running)
+		stop(nil)
+		watching.Wait()
+		// The operator's word is about one start.
+		cfg.TrustDisk = err == nil && errors.Is(context.Cause(running), errTrusted)
+		if ctx.Err() != nil || !cfg.TrustDisk && !errors.Is(err, peer.ErrPutBack) {
 			return err
 		}
-		cfg.TrustDisk = false // that word was about the first start
 	}
 }
+
+const lockFile = "lock"
 
 // lockFolder keeps other processes out of a data folder, until this one unlocks it or dies.
 func lockFolder(dir string) (*flock.Flock, error) {
 	if err := vfs.OS.MkdirAll(dir); err != nil {
 		return nil, fmt.Errorf("cannot make the data folder: %w", err)
 	}
-	lock := flock.New(filepath.Join(dir, "lock"))
+	lock := flock.New(filepath.Join(dir, lockFile))
 	locked, err := lock.TryLock()
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock the data folder: %w", err)

@@ -85,7 +85,7 @@ func (k *Keeper) awaitWhatItHad() error {
 	}
 	k.waitFor("stopped: its data folder is old, and lacks what this node has saved since the machine booted. " +
 		"Put its latest folder back, or start the nodes that have the rest. If those are lost for good, restart this node " +
-		"once with --trust-disk, to go on without what came later")
+		"once with --trust-disk (or run lacuna node trust there), to go on without what came later")
 	enough := func(replies map[string]probeReply) bool {
 		return !old && k.Current().Revision >= k.proof.lacks || k.hasAllFromOthers(replies)
 	}

@@ -163,7 +163,7 @@ func (k *Keeper) Stopped() error {
 	}
 	return fmt.Errorf("stopped: the nodes run on old data folders. A producer holds a receipt for revision %d of the inventory, "+
 		"which they lack. Put their latest folders back, or start the nodes that have it. If those are lost for good, "+
-		"restart one node once with --trust-disk, to go on without what came later", r.Revision)
+		"restart one node once with --trust-disk (or run lacuna node trust there), to go on without what came later", r.Revision)
 }
 
 // unbrokenPair returns the earliest time since which two holders of some shard have lost nothing, as far as they have said.

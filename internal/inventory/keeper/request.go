@@ -171,11 +171,19 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 	}
 }
 
+// VoterWaiting returns what keeps this node from voting, or "" if it votes or is no voter.
+func (k *Keeper) VoterWaiting() string {
+	if !slices.Contains(k.Current().Voters, k.cfg.Name) {
+		return ""
+	}
+	return k.group.Waiting()
+}
+
 func (k *Keeper) noLeader() error {
 	message := "the inventory has no leader that node %s can reach; a majority of its voters %v must be up"
 	if waiting := k.group.Waiting(); waiting != "" {
 		if k.MayTrustDisk() {
-			waiting += ", unless it is started with --trust-disk"
+			waiting += ", unless it is started with --trust-disk (or run lacuna node trust there)"
 		}
 		return wire.Unavailablef(message+", and this node has restarted: %s", k.cfg.Name, k.Current().Voters, waiting)
 	}

@@ -49,7 +49,7 @@ func (k *Keeper) admitFolders(node string, theirs introduction) error {
 		return nil
 	}
 	err := fmt.Errorf("stopped: the data folder of %s %s, and that of %s %s, so saved readings may be gone. Put their latest "+
-		"folders back. If these are the latest, or to go on without what came later, restart each of the two once with --trust-disk",
+		"folders back. If these are the latest, or to go on without what came later, restart each of the two once with --trust-disk (or run lacuna node trust there)",
 		k.cfg.Name, own, node, theirs.Suspect)
 	k.progress.refused.Store(node, err)
 	return err

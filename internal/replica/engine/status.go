@@ -36,7 +36,7 @@ func (r *replica) publish() {
 	if r.waiting != nil {
 		st.Waiting = fmt.Sprintf("not open, since %v; it is tried again, and copied from the other two replicas "+
 			"while both serve. If they wait for this one, and their disks are certainly current (not restored from a backup or "+
-			"snapshot), restart them once with --trust-disk. If the file is lost for good, move it out of the data folder",
+			"snapshot), restart them once with --trust-disk (or run lacuna node trust there). If the file is lost for good, move it out of the data folder",
 			r.store.Unreadable())
 	}
 	if st.Serving || st.Copied {

@@ -109,7 +109,7 @@ func (r *Replica) withholdsCopy(p *peer) bool {
 func unprovedBesideALoss(lost, unproved, mend string) string {
 	return fmt.Sprintf("stopped: %s has lost data, and nothing proves that the disk of %s is current, as after a reboot. "+
 		"If that came from a backup or snapshot, put its latest one back. Otherwise, or to go on with all that the three "+
-		"still hold, restart %s once with --trust-disk", lost, unproved, mend)
+		"still hold, restart %s once with --trust-disk (or run lacuna node trust there)", lost, unproved, mend)
 }
 
 func (r *Replica) waiting() string {
@@ -140,7 +140,7 @@ func (r *Replica) waiting() string {
 	case len(absent)+len(stalled) > 0 && r.start.pardons == nil && r.start.reading != inquiry{}:
 		return fmt.Sprintf("waiting for the inventory to confirm that it may start without %s; "+
 			"bring that back, or most of the inventory's voters; if those have rebooted, and their disks are certainly current, "+
-			"restart one of them once with --trust-disk", strings.Join(append(absent, stalled...), " and "))
+			"restart one of them once with --trust-disk (or run lacuna node trust there)", strings.Join(append(absent, stalled...), " and "))
 	case len(absent) > 0 && (r.state.blank() || r.state.rebuilding() || r.state.isNewHolder()):
 		return fmt.Sprintf(
 			"waiting for %s to return, since this disk may lack facts that are saved there",
@@ -158,7 +158,7 @@ func (r *Replica) waiting() string {
 		return fmt.Sprintf("waiting for %s to return", strings.Join(absent, " or "))
 	case len(absent) > 0:
 		return fmt.Sprintf("waiting for %s to return and prove that this disk is current; "+
-			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk",
+			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk (or run lacuna node trust there)",
 			strings.Join(absent, " and "))
 	case len(stalled) > 0:
 		return fmt.Sprintf("waiting for %s, whose disk is full, fails or hangs; "+
@@ -167,7 +167,7 @@ func (r *Replica) waiting() string {
 			strings.Join(stalled, " and "))
 	case len(rebuilding) > 0 && r.state.rebuilding():
 		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+
-			"put a later disk back if there is one; or, to go on with all that the three still hold, restart this node once with --trust-disk",
+			"put a later disk back if there is one; or, to go on with all that the three still hold, restart this node once with --trust-disk (or run lacuna node trust there)",
 			strings.Join(rebuilding, " and "))
 	case len(unproved) > 0:
 		return unprovedBesideALoss("this replica", strings.Join(unproved, " and "), "this node")
