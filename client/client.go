@@ -21,6 +21,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -67,6 +68,12 @@ type Client struct {
 	roots    func() *x509.CertPool
 	revoked  revocations
 	patience time.Duration
+	// introduction is what requests say of their producer, with the header that says it.
+	introduction struct {
+		sync.Mutex
+		Introduction
+		header string
+	}
 	// format is the media type of writes, answers and readings.
 	format string
 	// life ends with Close, and with it any probe.

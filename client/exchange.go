@@ -126,6 +126,7 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 	if ctx.Value(asStoredKey{}) != nil {
 		r.Header.Set(wire.AsStoredHeader, "1")
 	}
+	c.addIntroduction(r.Header)
 	if req.receipt != "" {
 		r.Header.Set(wire.ReceiptHeader, string(req.receipt))
 	}

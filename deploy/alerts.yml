@@ -87,3 +87,34 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Producers keep sending facts that are refused as {{ $labels.code }}. Their logs name the sources."
+  - name: lacuna-sites
+    # Nodes keep their contacts in memory, so these rules look back beyond a restart.
+    rules:
+      - alert: LacunaSiteRefused
+        expr: time() - max by (job, site) (lacuna_site_refused_timestamp_seconds) < 300
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "A token of {{ $labels.site }} is refused. lacuna sites says why. Give the site a new one."
+      - alert: LacunaSiteSilent
+        # Raise the half hour if a site reports less often. Retire the machines of a site that has only history.
+        expr: |
+          time() - max by (job, site) (max_over_time(lacuna_site_heard_timestamp_seconds[1h])) > 1800
+            and max by (job, site) (lacuna_site_machines) > 0
+            unless time() - max by (job, site) (lacuna_site_refused_timestamp_seconds) < 300
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "No write has come from {{ $labels.site }} for half an hour. Have the site check its link, and its agents or relay."
+      - alert: LacunaSiteBacklogStays
+        expr: max by (job, site) (lacuna_site_backlog_seconds) > 3600
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} has long had unsent readings. lacuna sites names the producer, and its log the mend."
+      - alert: LacunaNoBackup
+        expr: time() - max by (job) (max_over_time(lacuna_backup_timestamp_seconds[2d])) > 36 * 3600
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: No backup has been finished for over a day and a half. See the output of lacuna backup.

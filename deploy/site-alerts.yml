@@ -7,11 +7,6 @@ groups:
         expr: count by (site) (count_over_time(running_jobs{__lacuna__="lower"}[5m])) == 0
         annotations:
           summary: "No machine of {{ $labels.site }} was heard from in five minutes, so its other rules are quiet."
-      - alert: SiteLacksReadings
-        expr: sum by (site) (count_over_time(running_jobs{__lacuna__="missing"}[5m] offset 5m)) > 0
-        for: 30m
-        annotations:
-          summary: "{{ $labels.site }} lacks up to {{ $value }} readings in five minutes."
       - alert: SiteCertainlyRunsFewJobs
         expr: sum by (site) (running_jobs{__lacuna__="upper"}) < 200
         for: 5m

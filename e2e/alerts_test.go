@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
@@ -16,7 +17,16 @@ const alertRules = "../deploy/alerts.yml"
 
 func readMetrics(t *testing.T) []byte {
 	secured, admin := nodetest.Secured(t) // only a node with TLS has all the metrics
-	req, err := http.NewRequest(http.MethodGet, nodetest.Start(t, 3, secured).URL(0)+"/metrics", nil)
+	cluster := nodetest.Start(t, 3, secured)
+	admin.URLs = cluster.URLs()[:1]
+	archive, err := client.New(admin)
+	must(t, err)
+	defer archive.Close()
+	_, err = archive.Declare(t.Context(), client.Declaration{Machines: []client.Machine{
+		{Name: "n1", Site: "ayr", Streams: map[string]client.Stream{"jobs": {Period: client.Minute}}},
+	}})
+	must(t, err)
+	req, err := http.NewRequest(http.MethodGet, cluster.URL(0)+"/metrics", nil)
 	must(t, err)
 	req.Header.Set("Authorization", "Bearer "+admin.Token)
 	resp, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: admin.TLS}}).Do(req)

@@ -12,7 +12,7 @@ import (
 func (w *world) confined(args []string) error {
 	native := fmt.Sprintf("?metric=jobs&from=%d&to=%d", minute(0), minute(10))
 	paths := []string{
-		"/v1/machines", "/v1/labels", "/v1/readings" + native, "/v1/availability" + native + "&by=site",
+		"/v1/machines", "/v1/labels", "/v1/why" + native, "/v1/readings" + native, "/v1/availability" + native + "&by=site",
 		"/v1/query" + native + "&by=machine,site&over=max",
 		"/v1/query" + native + "&then=max&across=max&partial=true",
 		"/v1/query" + native + "&by=site&step=day&match=" + url.QueryEscape(`site=~".+"`),

@@ -16,3 +16,21 @@ tests:
         exp_samples: [{labels: "{}", value: 3}]
       - expr: count(ALERTS{alertname="LacunaDamageFound"})
         eval_time: 290m
+  # "restarted" is heard until its node restarts in minute 180. "cut" and "revoked" are not heard from minute 100 on.
+  - interval: 1m
+    input_series:
+      - {series: 'lacuna_site_machines{site="restarted"}', values: 1x200}
+      - {series: 'lacuna_site_heard_timestamp_seconds{site="restarted"}', values: 0+60x179 0x20}
+      - {series: 'lacuna_site_machines{site="cut"}', values: 1x200}
+      - {series: 'lacuna_site_heard_timestamp_seconds{site="cut"}', values: 0+60x99 6000x100}
+      - {series: 'lacuna_site_machines{site="revoked"}', values: 1x200}
+      - {series: 'lacuna_site_heard_timestamp_seconds{site="revoked"}', values: 0+60x99 6000x100}
+      - {series: 'lacuna_site_refused_timestamp_seconds{site="revoked"}', values: 0x99 6000+60x100}
+      - {series: 'lacuna_site_machines{site="retired"}', values: 0x200}
+      - {series: 'lacuna_site_heard_timestamp_seconds{site="retired"}', values: 0x200}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{site!="", alertstate="firing"})
+        eval_time: 200m
+        exp_samples:
+          - {labels: '{alertname="LacunaSiteSilent", site="cut"}', value: 1}
+          - {labels: '{alertname="LacunaSiteRefused", site="revoked"}', value: 1}

@@ -48,6 +48,7 @@ func (s *server) authorize(r *http.Request, need access) (*http.Request, error) 
 		return r, nil
 	default:
 		caller, err = auth.Identify(s.Keeper, r)
+		s.noteToken(r, err)
 	}
 	switch {
 	case err != nil:

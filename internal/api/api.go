@@ -20,6 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/api/web"
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/ingest"
+	"github.com/lacuna-archive/lacuna/internal/ingest/contact"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query"
@@ -46,6 +47,8 @@ type Node interface {
 	Cluster(ctx context.Context) *wire.Cluster
 	// Usage asks every node who has asked it lately.
 	Usage(ctx context.Context, last wire.Duration) []wire.Top
+	// Sites asks every node what it has heard from the sites.
+	Sites(ctx context.Context) wire.Sites
 }
 
 // Config holds the parts of a node that the API exposes.
@@ -57,6 +60,7 @@ type Config struct {
 	Kept     *expr.Kept // may be nil
 	Account  *memory.Account
 	Ledger   *usage.Ledger
+	Contacts *contact.Book
 	Excess   *Excess
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -109,6 +113,8 @@ func (s *server) routes() map[string]methods {
 		"/v1/query":        {get: {reader, s.joined(s.query)}, post: {reader, s.joined(s.query)}},
 		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},
 		"/v1/availability": {get: {reader, s.joined(s.availability)}, post: {reader, s.joined(s.availability)}},
+		"/v1/why":          {get: {reader, s.joined(s.why)}, post: {reader, s.joined(s.why)}},
+		"/v1/sites":        {get: {anyToken, s.joined(holding(stateBytes, s.listSites))}},
 		"/v1/eval":         {get: {reader, s.joined(s.eval)}, post: {reader, s.joined(s.eval)}},
 		"/v1/now":          {get: {reader, s.joined(s.present)}, post: {reader, s.joined(s.present)}},
 		"/v1/settled":      {get: {reader, s.joined(s.tellSettled)}, post: {reader, s.joined(s.tellSettled)}},
@@ -127,6 +133,7 @@ func (s *server) routes() map[string]methods {
 
 		"/v1/backup/outlines": {get: {reader, forAllSites(s.joined(s.outlines))}},
 		"/v1/backup/readings": {get: {reader, forAllSites(s.joined(s.backupReadings))}},
+		"/v1/backup/finished": {post: {overseer, s.noteBackup}},
 
 		"/v1/corrections":         {get: {anyToken, s.joined(s.listCorrections)}},
 		"/v1/corrections/void":    {post: {admin, s.joined(s.void)}},

@@ -21,7 +21,7 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) error {
 	s.Keeper.RenewReceipt()
 	result, err := s.Ingest.Write(r.Context(), ingest.Request{
 		Body: body, Size: size, Binary: contentType(r) == wire.MediaType, EarlierClient: firstVersion(r),
-		Admin: callerOf(r).IsAdmin(), MayWrite: callerOf(r).CanWrite,
+		Admin: callerOf(r).IsAdmin(), MayWrite: s.hearing(r),
 	})
 	if err != nil {
 		return err

@@ -285,6 +285,52 @@ paths:
       summary: The same as GET, for parameters that are too long for a URL
       requestBody: {$ref: "#/components/requestBodies/Form"}
       responses: *availabilityResponses
+  /v1/why:
+    get:
+      operationId: why
+      summary: The causes for which a range lacks readings, by their share of the bounds' width, and who can act on each
+      parameters:
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/tz"
+        - $ref: "#/components/parameters/match"
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/user"
+      responses: &whyResponses
+        "200":
+          description: The causes, for the mean of the total over the whole range.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Why"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: whyByForm
+      summary: The same as GET, for parameters that are too long for a URL
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses: *whyResponses
+  /v1/sites:
+    get:
+      operationId: sites
+      summary: What the nodes have lately heard from each site that the token may read
+      responses:
+        "200":
+          description: The contacts of all nodes that answered.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Sites"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup/finished:
+    post:
+      operationId: noteBackup
+      summary: Tell a node that a backup has been finished, for its metrics (tokens that read all sites)
+      responses:
+        "200":
+          description: The node has noted the time.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/eval:
     get:
       operationId: eval
@@ -1256,6 +1302,51 @@ components:
             The first that holds. `decided` is for a filter or top-k without a tolerance, whose choice no late reading can change.
             With `given_up`, no reading is expected any more that could change the answer.
         for: {$ref: "#/components/schemas/Duration"}
+    Why:
+      type: object
+      required: [metric, from, to, inventory, causes]
+      properties:
+        metric: {type: string}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        inventory: {type: integer}
+        unheard: {type: array, items: {type: string}, description: The nodes that could not say which sites they hear. Such a site may pass for one without a link.}
+        causes:
+          type: array
+          description: "`no_limit` comes first, and then the greatest share."
+          items:
+            type: object
+            required: [cause, share, machine_count, sites, machines, what, who, mend]
+            properties:
+              cause: {type: string, enum: [no_limit, token, link, silent, backlog, gap, lost, no_hold, not_due]}
+              share: {type: number, description: "Its part of the width. If that is infinite, `no_limit` has 1, and the others divide the time in holes."}
+              machine_count: {type: integer}
+              sites: {type: array, items: {type: string}, description: The ten with the greatest shares.}
+              machines: {type: array, items: {type: string}, description: The ten with the greatest shares.}
+              what: {type: string, description: The cause in words.}
+              who: {type: string, description: Who can act.}
+              mend: {type: string, description: What they can do.}
+    Sites:
+      type: object
+      required: [sites, since]
+      properties:
+        since: {$ref: "#/components/schemas/Time", description: When the longest-running node started. Nodes keep contacts in memory.}
+        backup: {$ref: "#/components/schemas/Time", description: "When the last backup was finished, for a token that reads all sites."}
+        unheard: {type: array, items: {type: string}, description: The nodes whose contacts are left out.}
+        sites:
+          type: array
+          items:
+            type: object
+            required: [site, machines]
+            properties:
+              site: {type: string}
+              machines: {type: integer, description: Those that are not retired.}
+              heard: {$ref: "#/components/schemas/Time", description: When a write for the site last came.}
+              refused: {$ref: "#/components/schemas/Time", description: When a request that named the site was last refused for its token.}
+              refusal: {type: string}
+              backlog: {$ref: "#/components/schemas/Duration", description: The age of the oldest unsent reading that an agent or relay has told in the last five minutes.}
+              behind: {type: string, description: That producer.}
+              versions: {type: array, items: {type: string}, description: Those of the agents and relays that were heard in the last hour.}
     Top:
       type: object
       required: [askers, slow]

@@ -132,6 +132,9 @@ func (s *Catalog) SiteSlices(site string) []*Slice {
 	return found
 }
 
+// HasSite tells whether a site has a slice.
+func (s *Catalog) HasSite(site string) bool { return len(s.sites[site]) > 0 }
+
 // ShardSlices returns the slices that hold machines, indexed by shard.
 func (s *Catalog) ShardSlices() [][]*Slice {
 	found := make([][]*Slice, len(s.cluster.Shards))

@@ -83,6 +83,7 @@ func (c *backupCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	noteBackup(ctx, archive, console)
 	_, err = fmt.Fprintf(console.Err, "Backed up %s.\n", describeTotals(totals))
 	return err
 }
@@ -101,9 +102,20 @@ func (c *backupCmd) addNight(ctx context.Context, copier backup.Copier, archive 
 	for _, name := range slices.Sorted(slices.Values(slices.Concat(night.Damaged, night.Mended))) {
 		fmt.Fprintf(console.Err, "MENDED %s, which was damaged or missing. Check the disk, and run lacuna backups verify.\n", name)
 	}
+	noteBackup(ctx, archive, console)
 	_, err = fmt.Fprintf(console.Err, "Backed up night %s: %s. It added %s, and needs %s in all.\n",
 		night.Name, describeNight(night), humanize.Bytes(uint64(night.Added)), humanize.Bytes(uint64(night.Bytes)))
 	return err
+}
+
+// noteBackup tells the archive of a finished backup, which is sound whether or not the archive hears that.
+func noteBackup(ctx context.Context, archive *client.Client, console *Console) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	err := archive.NoteBackup(ctx)
+	if err != nil && !client.HasCode(err, client.CodeNotFound) {
+		fmt.Fprintf(console.Err, "The archive has not heard of this backup, so its alert may fire: %s\n", printable(err.Error()))
+	}
 }
 
 // checkOneArchive refuses addresses at which different archives answer. One that is down has no say.

@@ -20,6 +20,7 @@ type queryCmd struct {
 	Across  string   `placeholder:"sum" help:"How to combine the sources of a group: sum, count, min, max or avg."`
 	Detail  string   `placeholder:"sources" help:"sources reports on each incomplete source, holes also lists every hole, summary does neither."`
 	Partial bool     `help:"Leave out groups that need an unreachable shard, instead of failing."`
+	Why     bool     `help:"If the answer is incomplete, rank the causes, and say who can act on each."`
 	Exact   bool     `hidden:""` // every range is exact; scripts may still say so
 	goalFlags
 	formatFlag
@@ -77,6 +78,9 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	writeSeriesNotes(console.Err, answer)
 	writeSites(console.Err, answer.Sites)
 	writeCorrections(console.Err, answer.Corrections)
+	if err := c.explain(ctx, console, archive, q, answer.Complete); err != nil {
+		return err
+	}
 	return cmp.Or(c.concludeGoal(console.Err, answer.GoodEnough, answer.Waited), c.conclude(answer.Complete))
 }
 
@@ -109,5 +113,22 @@ func (c *queryCmd) writePages(ctx context.Context, console *Console, archive *cl
 			fmt.Fprint(console.Err, notes.String())
 		}
 	}
-	return c.conclude(complete)
+	return cmp.Or(c.explain(ctx, console, archive, q, complete), c.conclude(complete))
+}
+
+// explain prints why an answer is incomplete, if it is and that was asked for.
+func (c *queryCmd) explain(ctx context.Context, console *Console, archive *client.Client, q client.Query, complete bool) error {
+	if !c.Why || complete {
+		return nil
+	}
+	why, err := archive.Why(ctx, client.Selection{Metric: q.Metric, From: q.From, To: q.To, Match: q.Match})
+	if err != nil {
+		return err
+	}
+	if c.Format == formatJSON || c.Format == formatCSV {
+		writeWhy(console.Err, why)
+	} else {
+		writeWhy(console.Out, why)
+	}
+	return nil
 }

@@ -24,6 +24,7 @@ type root struct {
 	Readings     readingsCmd     `cmd:"" group:"Ask:" help:"Print the stored readings."`
 	Holes        holesCmd        `cmd:"" group:"Ask:" help:"List the gaps and unknown tails."`
 	Availability availabilityCmd `cmd:"" group:"Ask:" help:"Report the shares of time that machines were reporting, off, lost and unknown."`
+	Sites        sitesCmd        `cmd:"" group:"Ask:" help:"Show when each site was last heard, with its backlog, refusals and versions."`
 
 	Agent  agentCmd  `cmd:"" group:"Collect:" help:"Publish this machine's readings, through a spool on disk."`
 	Relay  relayCmd  `cmd:"" group:"Collect:" help:"Scrape a site's exporters or take its Prometheus remote write, and pass that on."`
@@ -39,7 +40,7 @@ type root struct {
 	Status    statusCmd    `cmd:"" group:"Run a cluster:" help:"Show the nodes, and any shard that is short of a copy."`
 	Token     tokenCmd     `cmd:"" group:"Run a cluster:" help:"Create, list and revoke tokens."`
 	Top       topCmd       `cmd:"" group:"Run a cluster:" help:"Show who asks how much, by token and user, and the slow questions."`
-	Node      nodeCmd      `cmd:"" group:"Run a cluster:" help:"List, drain and remove nodes."`
+	Node      nodeCmd      `cmd:"" group:"Run a cluster:" help:"List, drain, remove and trust nodes."`
 	Spread    spreadCmd    `cmd:"" group:"Run a cluster:" help:"Give a region more cells of nodes, or fewer."`
 	Retention retentionCmd `cmd:"" group:"Run a cluster:" help:"Show or change how long readings are kept."`
 	Upgrade   upgradeCmd   `cmd:"" group:"Run a cluster:" help:"Decide about the pauses that lacuna status says an upgrade has left unknown."`

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"net"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -65,9 +64,7 @@ func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 	if c.Retention != nil {
 		cfg.Retention = time.Duration(*c.Retention)
 	}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		cfg.Version = info.Main.Version
-	}
+	cfg.Version = programVersion()
 	if cfg.Logger, err = c.logger(console.Err); err != nil {
 		return err
 	}

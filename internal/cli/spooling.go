@@ -80,6 +80,8 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 		return err
 	}
 	defer archive.Close()
+	host, _ := os.Hostname() // only people read it
+	archive.Introduce(func(p *client.Introduction) { p.Site, p.Name, p.Version = f.Site, role+" on "+host, programVersion() })
 	var unnamed string
 	var reserve int64
 	if role != agentRole {

@@ -1,11 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -40,11 +40,7 @@ func (c *topCmd) Run(ctx context.Context, console *Console) error {
 	default:
 		err = c.writeAskers(console.Out, top.Askers)
 	}
-	if err == nil && len(top.Unheard) > 0 {
-		unheard := printable(strings.Join(top.Unheard, ", "))
-		return exitError{fmt.Errorf("this leaves out %s: nodes do not report while they are down, or during an upgrade", unheard), exitIncomplete}
-	}
-	return err
+	return cmp.Or(err, leavesOut(top.Unheard))
 }
 
 func (c *topCmd) writeAskers(out io.Writer, askers []client.Usage) error {

@@ -19,3 +19,12 @@ func (versionCmd) Run(console *Console) error {
 	_, err := fmt.Fprintf(console.Out, "lacuna %s %s %s/%s\n", info.Main.Version, info.GoVersion, runtime.GOOS, runtime.GOARCH)
 	return err
 }
+
+// programVersion returns the module's version, or "" if the program was built without it.
+func programVersion() string {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return ""
+	}
+	return info.Main.Version
+}

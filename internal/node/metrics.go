@@ -14,6 +14,7 @@ func (n *Node) registerMetrics() {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.CollectorFunc(n.collect),
 		prometheus.CollectorFunc(n.collectDisk),
+		uncheckedCollector(n.collectSites),
 		prometheus.CollectorFunc(n.account.Collect),
 		prometheus.CollectorFunc(n.connections.collect),
 	)
@@ -55,3 +56,9 @@ func (n *Node) collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(distanceDesc, prometheus.GaugeValue, distance, member.Name)
 	}
 }
+
+// uncheckedCollector collects metrics that need not exist when it is registered.
+type uncheckedCollector func(chan<- prometheus.Metric)
+
+func (uncheckedCollector) Describe(chan<- *prometheus.Desc)       {}
+func (c uncheckedCollector) Collect(out chan<- prometheus.Metric) { c(out) }

@@ -27,6 +27,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/ingest"
+	"github.com/lacuna-archive/lacuna/internal/ingest/contact"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/memory"
@@ -66,6 +67,7 @@ type Node struct {
 	ingest    *ingest.Service
 	queries   *query.Service
 	ledger    *usage.Ledger
+	contacts  *contact.Book
 	http      *http.Server
 	// replica is set once the node has an inventory and has read its disk.
 	replica atomic.Pointer[replica.Set]
@@ -228,13 +230,15 @@ func (n *Node) assemble() (err error) {
 	n.queries.OnStarved(n.ingest.NoteStarved)
 	n.transport.Handle(methodStatus, n.serveStatus)
 	n.transport.Handle(methodUsage, n.serveUsage)
+	n.contacts = contact.NewBook(n.keeper.Now)
+	n.transport.Handle(methodContacts, n.serveContacts)
 	n.registerMetrics()
 	kept := expr.NewKept(cfg.stepsMemory(), n.registry)
 	kept.Always = cfg.AlwaysKeepSteps
 	n.http = &http.Server{
 		Handler: api.New(api.Config{
 			Node: n, Keeper: n.keeper, Ingest: n.ingest, Queries: n.queries, Kept: kept, Account: n.account, Ledger: n.ledger, Excess: n.excess,
-			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil, Guests: cfg.Guests,
+			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil, Guests: cfg.Guests, Contacts: n.contacts,
 		}),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return localuser.WithCaller(withDistance(withGathering(ctx, c), c), c)

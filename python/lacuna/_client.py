@@ -173,6 +173,14 @@ class Client:
         report = self._select("/v1/availability", metric, start, end, match, by, silent_for=silent_for)
         return _frames.shares(report, by), _frames.silent(report, self._tz)
 
+    def why(self, metric: str, start: Time, end: Time = "now", *, match: Match | None = None) -> pd.DataFrame:
+        """Returns a row for each cause of missing readings, the greatest first, with who can act and how."""
+        return _frames.causes(self._select("/v1/why", metric, start, end, match))
+
+    def sites(self) -> pd.DataFrame:
+        """Returns a row for each site, with its last contact, backlog, refusal and producers' versions."""
+        return _frames.sites(self._ask("GET", "/v1/sites", {}), self._tz)
+
     def machines(self, match: Match | None = None) -> pd.DataFrame:
         """Returns a row for each term of each machine."""
         self._check_labels(match, [])

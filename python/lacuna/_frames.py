@@ -184,6 +184,23 @@ def silent(report: Document, tz: str | None) -> pd.DataFrame:
     return _frame(columns, report)
 
 
+def causes(why: Document) -> pd.DataFrame:
+    names = ("cause", "share", "machine_count", "sites", "machines", "what", "who", "mend")
+    return _frame({name: pd.Series([cause[name] for cause in why["causes"]]) for name in names}, why)
+
+
+def sites(report: Document, tz: str | None) -> pd.DataFrame:
+    rows = report["sites"]
+    columns = {
+        **{name: pd.Series([row[name] for row in rows]) for name in ("site", "machines")},
+        **{name: _times((row.get(name) for row in rows), tz) for name in ("heard", "refused")},
+        **{name: pd.Series([row.get(name, "") for row in rows]) for name in ("refusal", "behind")},
+        "backlog": pd.to_timedelta(pd.Series([milliseconds(row.get("backlog", "0s")) for row in rows]), unit="ms"),
+        "versions": pd.Series([row.get("versions", []) for row in rows], dtype="object"),
+    }
+    return _frame(columns, report)
+
+
 def usage(top: Document, tz: str | None) -> tuple[pd.DataFrame, pd.DataFrame]:
     def columns(rows: Sequence[Document], names: str, dtype: Literal["object", "int64"]) -> dict[str, pd.Series]:
         return {name: pd.Series([row.get(name, "") for row in rows], dtype=dtype) for name in names.split()}

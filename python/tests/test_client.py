@@ -171,6 +171,14 @@ class ClientTest(unittest.TestCase):
         self.assert_column(silent, "machine", ["n2", "n1"])
         self.assert_column(silent, "upper_falls", [math.inf, 10])
 
+    def test_why_and_sites(self) -> None:
+        why = self.archive.why("jobs", START, END)
+        self.assertEqual((why["cause"][0], why["machines"][0]), ("no_limit", ["n2"]))
+        self.assertAlmostEqual(why["share"][1:].sum(), 1)
+        sites = self.archive.sites().set_index("site")
+        self.assertFalse(pd.isna(sites["heard"]["ayr"]))
+        self.assertEqual(sites["backlog"]["ayr"], pd.Timedelta(0))
+
     def test_expressions(self) -> None:
         paris = Client(tz="Europe/Paris")
         frame = paris.eval('sum(jobs{site="ayr"}) > 5', "2026-01-01T02:10", "2026-01-01T03:10", step="20m")

@@ -69,8 +69,8 @@ type Inventory interface {
 // Identify returns who a request is from. Its error is a 401, or a 503 if a token that this node
 // does not know may merely be new.
 func Identify(tokens Inventory, r *http.Request) (Principal, error) {
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+	secret := secretOf(r)
+	if secret == "" {
 		return Principal{}, unauthorized("this archive needs a token; send it as Authorization: Bearer TOKEN, or set LACUNA_TOKEN")
 	}
 	hash := Hash(secret)
@@ -92,6 +92,20 @@ func Identify(tokens Inventory, r *http.Request) (Principal, error) {
 		return Principal{}, err
 	}
 	return Principal{token}, nil
+}
+
+// Presented returns the token that a request names, even if that is revoked or has expired.
+func Presented(tokens Inventory, r *http.Request) (_ inventory.Token, known bool) {
+	return tokens.Current().Token(Hash(secretOf(r)))
+}
+
+// secretOf returns a request's bearer token, or "".
+func secretOf(r *http.Request) string {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(secret)
 }
 
 func unauthorized(message string) error {

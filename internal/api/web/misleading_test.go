@@ -23,7 +23,7 @@ func namesWhatCouldMislead(b *tab, _ string) {
 	target.Target = &wire.Target{Profile: []scrape.Rule{{Pattern: "slurm_.*"}}}
 	series, errSeries := scrape.NewSeries("slurm_jobs", scrape.Label{Name: "account", Value: "atlas"})
 	one, errScrape := scrape.New(scrape.Sample{Series: series, Value: 60})
-	machines := []wire.Machine{{Name: "head", Site: site, Start: &start, Streams: map[string]wire.Stream{"target/slurm": target}}}
+	machines := []wire.Machine{{Name: "head", Site: site, Start: &start, Streams: map[string]wire.Stream{"target/slurm": target, "unheard": hourly}}}
 	runs := []wire.Run{{Machine: "head", Metric: "target/slurm", Seq: 1, Time: start, Scrapes: wire.Scrapes{one, one}}}
 	for name, labels := range map[string]map[string]string{"a": {"room": "y"}, "b": {"row": "y"}, "c": nil} {
 		machines = append(machines, wire.Machine{Name: name, Site: site, Labels: labels, Start: &start, Streams: map[string]wire.Stream{"jobs": hourly}})
@@ -46,6 +46,12 @@ func namesWhatCouldMislead(b *tab, _ string) {
 			b.open(page + "&ask=expression&expr=" + url.QueryEscape(expr))
 			b.shows("figure h3", "no room · "+site)
 		}
+	})
+	part("the causes of an incomplete answer", func(b *tab) {
+		b.open(fmt.Sprintf("%s/?metric=unheard&from=%d&to=%d&step=1h", cluster.URL(0), start, start+3_600_000))
+		b.shows("#why", "Why is it incomplete?")
+		b.click("#why button")
+		b.shows("#why", "has no limit on one side")
 	})
 	part("a misspelt label in a report", func(b *tab) {
 		b.open(page + "&ask=availability&metric=slurm_jobs&match=" + url.QueryEscape(`sit="ayr"`))

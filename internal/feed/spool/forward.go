@@ -57,6 +57,9 @@ type queue struct{ *Spool }
 func (q queue) Take(ctx context.Context, lane client.Lane) (client.Batch, error) {
 	for {
 		q.mu.Lock()
+		if lane == client.Live && q.client != nil {
+			q.tellBacklog()
+		}
 		l := q.lend(lane)
 		empty := len(l.write.Runs)+len(l.write.Marks) == 0
 		if empty && len(l.edits) > 0 { // at once, since a full spool would drop newer bundles in place of those that are lent

@@ -199,6 +199,8 @@ type Spool struct {
 	nextID, liveFrom, sweptTo uint64
 	sweptAt                   time.Time
 	lent, parked              map[uint64]bool
+	// backlogTold is when the age of the backlog was last looked up.
+	backlogTold time.Time
 	// inquiring has the bundles with inquiries, and when those were last asked. newInquiry tells of another.
 	inquiring  map[uint64]time.Time
 	newInquiry chan struct{}

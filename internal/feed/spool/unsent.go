@@ -2,7 +2,9 @@ package spool
 
 import (
 	"cmp"
+	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -36,4 +38,20 @@ func (d *declarer) firstUnsent(machine, metric string) int64 {
 		}
 	}
 	return cmp.Or(d.unsent[name{machine, metric}], model.Forever)
+}
+
+// tellBacklog has the client tell the archive how old the oldest bundle is that the live lane has passed.
+func (s *Spool) tellBacklog() {
+	var age int64
+	if s.position(s.liveFrom) > 0 {
+		if time.Since(s.backlogTold) < retryAfter {
+			return
+		}
+		s.backlogTold = time.Now()
+		oldest, _ := s.read(s.bundles[0]) // one that cannot be read has no entries
+		for _, e := range oldest.entries {
+			age = max(age, s.backlogTold.UnixMilli()-e.time)
+		}
+	}
+	s.client.Introduce(func(p *client.Introduction) { p.Backlog = client.Duration(age) })
 }

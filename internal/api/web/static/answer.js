@@ -12,6 +12,7 @@ import { askHistory } from "./history.js";
 import { Panel } from "./panel.js";
 import { hasCode, Problem } from "./problem.js";
 import { respell } from "./range.js";
+import { offerWhy } from "./why.js";
 
 /** @import { View } from "./address.js" */
 /** @import { Outcome } from "./types.js" */
@@ -80,6 +81,7 @@ async function load(signal) {
     find("#notes", HTMLElement),
     (outcome.notes ?? []).map((note) => h("p", { className: "note" }, note)),
   );
+  offerWhy(questionOf(view), outcome.why);
   update(find("#tables", HTMLElement), outcome.tables ?? []);
   update(find("#asked", HTMLElement), [h("span", {}, outcome.asked ?? "")]);
   find("#no-hold", HTMLElement).hidden = !outcome.lacksHolds;
@@ -105,6 +107,7 @@ export const answerPanel = new Panel("#answer", load, {
   onNewSubject() {
     setPill(verdict, "", "Asking");
     totals.textContent = "";
+    offerWhy("", undefined);
     csv.disabled = true;
   },
   onOverdue: () => setPill(verdict, "warn", "Out of date"),

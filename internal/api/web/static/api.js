@@ -4,7 +4,7 @@ import { Problem } from "./problem.js";
 import { askForToken, token } from "./token.js";
 import { noZone } from "./zone.js";
 
-/** @import { Answer, Availability, Chart, ChartRequest, Cluster, Evaluation } from "./types.js" */
+/** @import { Answer, Availability, Chart, ChartRequest, Cluster, Evaluation, Why } from "./types.js" */
 
 // Ranges that end now follow the node's clock, to the second, when the browser's is far from it.
 let clockError = 0;
@@ -83,6 +83,9 @@ export const settled = async (parameters, signal) =>
 
 /** @type {(parameters: Asked, signal: AbortSignal) => Promise<Availability>} */
 export const availability = (parameters, signal) => request(`v1/availability?${encode(parameters)}`, { signal });
+
+/** @type {(parameters: Asked) => Promise<Why>} */
+export const why = (parameters) => request(`v1/why?${encode(parameters)}`);
 
 /**
  * Fails if a question names a label that no machine has, unless its metric has series.

@@ -129,6 +129,8 @@ export async function askHistory(view, signal) {
 
   const nameOf = (/** @type {Answer} */ a, /** @type {Record<string, string>} */ labels) =>
     (answers.length > 1 ? `${a.metric} · ` : "") + format.group(labels);
+  const incomplete = answers.filter((a) => !a.complete);
+  const whyOf = (/** @type {Answer} */ { metric, from, to }) => api.why({ metric, match, from, to });
   const [first] = answers;
   const timeline = timelineOf(first);
   const edges = edgesOf(timeline);
@@ -147,5 +149,6 @@ export async function askHistory(view, signal) {
       ),
     },
     csv: () => answersCsv(answers),
+    why: incomplete.length > 0 ? () => Promise.all(incomplete.map(whyOf)) : undefined,
   };
 }

@@ -172,6 +172,12 @@ export interface Outcome {
   plot?: Plot;
   tables?: HTMLElement[];
   csv?(): Sheet;
+  why?(): Promise<Why[]>;
+}
+
+export interface Why {
+  metric: string;
+  causes: { share: number; machine_count: number; sites: string[]; machines: string[]; what: string; who: string; mend: string }[];
 }
 
 export interface ChartRequest extends Timeline {
