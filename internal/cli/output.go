@@ -33,6 +33,8 @@ type sheet struct {
 	table *tabwriter.Writer
 	csv   *csv.Writer
 	line  []byte
+	// zone, if set, is that in which times are spelled, also in CSV.
+	zone *time.Location
 }
 
 // newSheet begins a sheet with its header.
@@ -63,6 +65,9 @@ func (s *sheet) text(text string) string {
 
 // time makes a cell of a time: UTC for people, Unix milliseconds for programs.
 func (s *sheet) time(ms int64) string {
+	if s.zone != nil {
+		return clockIn(ms, s.zone)
+	}
 	if s.csv != nil {
 		return itoa(ms)
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -21,6 +22,7 @@ type queryCmd struct {
 	Detail  string   `placeholder:"sources" help:"sources reports on each incomplete source, holes also lists every hole, summary does neither."`
 	Partial bool     `help:"Leave out groups that need an unreachable shard, instead of failing."`
 	Why     bool     `help:"If the answer is incomplete, rank the causes, and say who can act on each."`
+	Sheet   bool     `help:"Print CSV for a spreadsheet: with ISO times, integrals in hours, and rows of totals."`
 	Exact   bool     `hidden:""` // every range is exact; scripts may still say so
 	goalFlags
 	formatFlag
@@ -28,6 +30,11 @@ type queryCmd struct {
 }
 
 func (c *queryCmd) Run(ctx context.Context, console *Console) error {
+	if c.Sheet && c.Format == formatJSON {
+		return usageError(errors.New("--sheet prints CSV: leave out --format"))
+	} else if c.Sheet {
+		c.Format = formatCSV
+	}
 	now := time.Now()
 	v, err := c.values(ctx, &c.Connection, now)
 	if err != nil {
@@ -53,16 +60,18 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	}
 	defer archive.Close()
 	answer, err := archive.Query(ctx, q)
-	if client.HasCode(err, client.CodeTooLarge) && c.Format == formatCSV && q.Wait == 0 && q.Tolerance == "" {
+	if client.HasCode(err, client.CodeTooLarge) && c.Format == formatCSV && !c.Sheet && q.Wait == 0 && q.Tolerance == "" {
 		return c.writePages(ctx, console, archive, q, err)
 	}
 	if err != nil {
 		return err
 	}
-	switch c.Format {
-	case formatJSON:
+	switch {
+	case c.Sheet:
+		err = c.writeSheet(ctx, console.Out, archive, q, answer)
+	case c.Format == formatJSON:
 		err = writeJSON(console.Out, answer)
-	case formatCSV:
+	case c.Format == formatCSV:
 		err = writeAnswerCSV(console.Out, answer, q.By)
 	default:
 		err = writeAnswerTable(console.Out, answer, q.By, c.zone())
@@ -98,7 +107,7 @@ func (c *queryCmd) writePages(ctx context.Context, console *Console, archive *cl
 		if rows == nil {
 			rows = newSheet(console.Out, formatCSV, answerHeader(page, q.By)...)
 		}
-		err = writeAnswerRows(rows, page, q.By)
+		err = writeAnswerRows(rows, page, rows.labelsBy(q.By))
 		if err != nil {
 			return err
 		}

@@ -154,7 +154,13 @@ func labelledHeader(by, columns []string) []string {
 
 // writeAnswerCSV prints a row for each cell. Its value is empty unless it is complete.
 func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
-	return writeAnswerRows(newSheet(out, formatCSV, answerHeader(a, by)...), a, by)
+	s := newSheet(out, formatCSV, answerHeader(a, by)...)
+	return writeAnswerRows(s, a, s.labelsBy(by))
+}
+
+// labelsBy returns a function that makes the cells of some of a group's labels.
+func (s *sheet) labelsBy(by []string) func(map[string]string) []string {
+	return func(labels map[string]string) []string { return labelFields(s, labels, by) }
 }
 
 func answerHeader(a *client.Answer, by []string) []string {
@@ -168,9 +174,11 @@ func answerHeader(a *client.Answer, by []string) []string {
 	return labelledHeader(by, columns)
 }
 
-func writeAnswerRows(s *sheet, a *client.Answer, by []string) error {
+// writeAnswerRows begins each row with what lead makes of its group's labels.
+func writeAnswerRows(s *sheet, a *client.Answer, lead func(map[string]string) []string) error {
 	for _, series := range a.Series {
-		row, mayLack := labelFields(s, series.Labels, by), a.MayLack(&series)
+		row, mayLack := lead(series.Labels), a.MayLack(&series)
+		labels := len(row)
 		for i, stored := range series.Stored {
 			from, to := a.Bucket(i)
 			complete, observed, value := series.Missing[i] == 0 && !mayLack, client.Float(series.Observed[i]).String(), ""
@@ -183,7 +191,7 @@ func writeAnswerRows(s *sheet, a *client.Answer, by []string) error {
 				}
 				return client.Float(f).String()
 			}
-			row = append(row[:len(by)], itoa(from), itoa(to), strconv.FormatBool(complete), value, observed,
+			row = append(row[:labels], s.time(from), s.time(to), strconv.FormatBool(complete), value, observed,
 				bound(series.Lower[i]), bound(series.Upper[i]), itoa(stored), itoa(series.Missing[i]), itoa(series.InTail[i]))
 			if a.Then != "" {
 				row = append(row, client.Float(series.Coverage[i]).String())
@@ -195,8 +203,9 @@ func writeAnswerRows(s *sheet, a *client.Answer, by []string) error {
 		}
 	}
 	for _, group := range a.Unavailable {
-		row := append(labelFields(s, group.Labels, by), itoa(a.From), itoa(a.To), "false")
-		s.row(append(row, make([]string, len(answerHeader(a, by))-len(row))...)...)
+		cells := make([]string, len(answerHeader(a, nil)))
+		cells[0], cells[1], cells[2] = s.time(a.From), s.time(a.To), "false"
+		s.row(append(lead(group.Labels), cells...)...)
 	}
 	return s.flush()
 }

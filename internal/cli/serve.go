@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/kernelclock"
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
+	"github.com/lacuna-archive/lacuna/internal/base/reread"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -33,6 +35,8 @@ type serveCmd struct {
 	ReplaceAfter client.Duration `default:"10m" help:"How long a node may be silent before its shards are copied to others (default: ${default})."`
 	SlowQuestion client.Duration `default:"1s" help:"Log the questions that take this long (default: ${default})."`
 	Credentials  string          `env:"LACUNA_CREDENTIALS" placeholder:"DIR" help:"Folder that lacuna init made. Needed to listen beyond loopback."`
+	TLSCert      string          `name:"tls-cert" and:"tls" placeholder:"FILE" help:"A public certificate, which browsers get if they ask for a name that node.pem lacks."`
+	TLSKey       string          `name:"tls-key" and:"tls" placeholder:"FILE" help:"Its key."`
 	AllowUser    []string        `placeholder:"USER" help:"Without credentials, the users who may read and write besides this one and root, or all."`
 	TrustDisk    bool            `help:"For this start, vouch that no later data folder of this node is to be had, and go on without peers that are away or have lost data. On an older copy, this gives up what was saved since."`
 	MarkerDir    marker.Folder   `env:"LACUNA_MARKER_DIR" placeholder:"DIR" help:"Folder on a tmpfs for the marker, which proves after a restart that the data folder is current (default: /dev/shm/lacuna-UID)."`
@@ -78,6 +82,10 @@ func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 	} else if err := localuser.Check(c.AllowUser); err != nil {
 		return fmt.Errorf("%w, or make credentials with lacuna init and pass --credentials", err)
 	}
+	if err := c.showPublic(cfg.Credentials); err != nil {
+		return fmt.Errorf("--tls-cert and --tls-key: %w", err)
+	}
+
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if c.StopWithStdin {
@@ -93,6 +101,20 @@ func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 		return err
 	}
 	return node.Serve(ctx, cfg)
+}
+
+func (c *serveCmd) showPublic(credentials *auth.Credentials) error {
+	if c.TLSCert == "" {
+		return nil
+	}
+	if credentials == nil {
+		return errors.New("they need --credentials too")
+	}
+	public, err := reread.New(parseKeyPair, c.TLSCert, c.TLSKey)
+	if err != nil {
+		return err
+	}
+	return credentials.ShowPublic(public)
 }
 
 func (c *serveCmd) logger(out io.Writer) (*slog.Logger, error) {

@@ -42,7 +42,8 @@ const (
 type Credentials struct {
 	file    *reread.Files[*issued]
 	dropped atomic.Uint64
-	node    atomic.Pointer[string] // that uses them
+	node    atomic.Pointer[string]          // that uses them
+	public  *reread.Files[*tls.Certificate] // mostly nil
 }
 
 // issued is the content of a NodeFile.
@@ -169,7 +170,7 @@ func (c *Credentials) Trouble(now time.Time) error {
 		return fmt.Errorf("%s expires on %s; run lacuna init again, and hand out the new file",
 			NodeFile, expiry.Format(time.DateOnly))
 	}
-	return nil
+	return c.publicTrouble(now)
 }
 
 func parseCredentials(data []byte) (*issued, error) {
@@ -226,7 +227,7 @@ func (c *Credentials) PeerTLS() *tls.Config {
 
 // ServerTLS returns the settings for serving clients.
 func (c *Credentials) ServerTLS() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.serverCertificate}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.clientsCertificate}
 }
 
 func (c *Credentials) serverCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
