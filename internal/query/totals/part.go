@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
-	"github.com/lacuna-archive/lacuna/internal/query/totals/contour"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -249,121 +248,6 @@ func (p *part) prefetch(r *record, values bool) {
 	for tier := range tiers {
 		if values && p.inTier(tier) != 0 {
 			vector.Prefetch(r.contours[tier].Table)
-		}
-	}
-}
-
-// changes adds up those of branches in some hours of a day. It reuses its memory.
-type changes struct{ contour.Sum }
-
-// addUp sets the levels that the parts of some sheaves have in the wanted hours of a day, but for their first branches. It takes
-// some scale, and returns a size that no level exceeds. Each sheaf has so many days.
-func (c *changes) addUp(records []*record, parts []*part, day, days int, s scale) (size float64) {
-	c.Begin()
-	for i := day; i < len(parts); i += days {
-		for tier := range tiers {
-			if i+2*days < len(parts) && parts[i+2*days].inTier(tier) != 0 {
-				vector.Prefetch(records[i+2*days].contours[tier].Table)
-			}
-			if i+days < len(parts) && parts[i+days].inTier(tier) != 0 {
-				c.Prefetch(&records[i+days].contours[tier], parts[i+days].inTier(tier))
-			}
-			if parts[i].inTier(tier) == 0 {
-				continue
-			}
-			r, each := records[i], int64(1)
-			if r.scale != s {
-				each = int64(r.in(s))
-			}
-			c.Add(&r.contours[tier], parts[i].plus[tier], each)
-			c.Add(&r.contours[tier], parts[i].minus[tier], -each)
-		}
-	}
-	return float64(c.Finish())
-}
-
-// addParts adds the sure levels that the parts of some sheaves have within the hours of the plan's edges.
-func (a *adder) addParts(records []*record, parts []*part, days int) {
-	c := &a.changes
-	c.Shape = contour.Shape(a.hourSlots())
-	for day := range days {
-		stops := a.stopsOf(day)
-		c.Wanted = c.Wanted[:0]
-		for i := range stops {
-			if stops[i].inner {
-				c.Wanted = append(c.Wanted, contour.Hour{Hour: stops[i].hour, Slots: int(a.edges[stops[i].end-1].slot) + 1})
-			}
-		}
-		if len(c.Wanted) == 0 {
-			continue
-		}
-		c.addUp(records, parts, day, days, a.scale)
-		k := 0
-		for i := range stops {
-			if stops[i].inner {
-				a.addWithin(&stops[i], c.Levels(k))
-				k++
-			}
-		}
-	}
-}
-
-// addWithin does for the levels of a stop's hour what [adder.addLevels] does for codes.
-func (a *adder) addWithin(s *stop, levels []int64) {
-	summed := 0
-	for i := s.first; i < s.end; i++ {
-		at, slot := &a.at[i], int(a.edges[i].slot)
-		var area int64
-		for _, level := range levels[summed:slot] {
-			area += level
-		}
-		at.before.level, at.within.level, summed = at.before.level+area, at.within.level+levels[slot], slot
-	}
-}
-
-// addParts adds up the levels of the curve's parts in a stint, and returns a size that none exceeds.
-func (c *curve) addParts(s *changes, in stint) (size float64) {
-	hourSlots, parted := c.hourSlots(), false
-	for i := in.day; i < len(c.parts) && !parted; i += c.days {
-		parted = c.parts[i] != nil
-	}
-	s.Shape, s.Wanted = contour.Shape(hourSlots), s.Wanted[:0]
-	for h, end := c.hoursOf(in); h < end && parted; h++ {
-		s.Wanted = append(s.Wanted, contour.Hour{Hour: h, Slots: min(in.from+in.n-h*hourSlots, hourSlots)})
-	}
-	if !parted {
-		return 0
-	}
-	return s.addUp(c.records, c.parts, in.day, c.days, c.scale)
-}
-
-// addNarrowParts adds those levels to the room's sure ones.
-func (c *curve) addNarrowParts(room *curveRoom, in stint) {
-	c.addParts(&room.changes, in)
-	for k, own := range room.changes.Wanted {
-		sure := room.sure[own.Hour*c.hourSlots():][:own.Slots]
-		for i, level := range room.changes.Levels(k)[:own.Slots] {
-			sure[i] += int32(level)
-		}
-	}
-}
-
-// addWideParts adds them to a column.
-func (c *curve) addWideParts(room *curveRoom, to *vector.Sums, in stint) {
-	size := c.addParts(&room.changes, in)
-	if size == 0 {
-		return
-	}
-	by, ok := to.Room(size*c.unit(), c.places)
-	for k, own := range room.changes.Wanted {
-		at := own.Hour*c.hourSlots() - in.from
-		levels := room.changes.Levels(k)[max(-at, 0):own.Slots]
-		if ok {
-			vector.AddMultiples(to.Units[max(at, 0):], levels, c.unit()*by)
-			continue
-		}
-		for i, level := range levels {
-			to.Add(max(at, 0)+i, c.sum(level))
 		}
 	}
 }

@@ -19,7 +19,7 @@ const fileDays = view.DerivedDays * model.Day
 
 // meaning must rise whenever a record of the same facts gets other bytes. Files with another, or from another kind of
 // processor, count as absent.
-const meaning = 3
+const meaning = 4
 
 var layout = func() uint64 {
 	order := binary.NativeEndian.Uint64([]byte("LCNTOTAL"))

@@ -2,7 +2,8 @@
 // still changes from slot to slot, so the sum of many costs one pass.
 //
 // The table has a byte each for the number of levels, the size of an area and the size of a place. Then it has, hour by hour and
-// for each level, the area from midnight to the hour's end, and the place where the level's hour ends among the hours.
+// for each level, the area from midnight to the hour's end, and the place where the level's hour ends among the hours. Those lie
+// level by level, since a sum reads few levels, and mostly many hours of each.
 //
 // An hour has no bytes if its level is 0 throughout. Otherwise it has a byte of width plus 32 times its [lean], a byte with the
 // size of a jump, a code of that width for each slot, padded to a multiple of eight, and its jumps. A slot's level is that of the
@@ -21,7 +22,7 @@ const (
 	// Most is more than any level may be, whatever its sign.
 	Most = 1 << 51
 	// Overread is the capacity that both lists of a [Day] must have beyond their ends.
-	Overread = 32
+	Overread = 64
 
 	dayHours, tableHead, hourHead = 24, 3, 2
 )
@@ -81,14 +82,20 @@ func (d *Day) Before(plus, minus uint64, hour int) (area int64) {
 	return area
 }
 
-// bytes returns the bytes that an hour has of the levels from one to before another.
-func (d *Day) bytes(first, end, hour int) []byte {
-	size, entry := int(d.Table[2]), int(d.Table[1])+int(d.Table[2])
-	row, from := tableHead+hour*int(d.Table[0])*entry-size, int64(0)
-	if hour+first > 0 {
-		from = number(d.Table[row+first*entry:], size)
+// place returns where an hour of a level begins among the hours. After the last hour comes the level's end.
+func (d *Day) place(level, hour int) int {
+	if hour == 0 && level == 0 {
+		return 0
+	} else if hour == 0 {
+		level, hour = level-1, dayHours
 	}
-	return d.Hours[from:number(d.Table[row+end*entry:], size)]
+	size, entry := int(d.Table[2]), int(d.Table[1])+int(d.Table[2])
+	return int(number(d.Table[tableHead+((hour-1)*int(d.Table[0])+level+1)*entry-size:], size))
+}
+
+// bytes returns those of an hour of a level.
+func (d *Day) bytes(level, hour int) []byte {
+	return d.Hours[d.place(level, hour):d.place(level, hour+1)]
 }
 
 // addChanges adds by how much the level of an hour's bytes changes in each of its first slots, times a factor. The first changes
@@ -111,6 +118,6 @@ func (s Shape) addChanges(to []int64, b []byte, slots int, factor int64) {
 // Levels sets one level in each slot of an hour. The list has the stride of the shape.
 func (d *Day) Levels(dst []int64, s Shape, level, hour int) {
 	clear(dst)
-	s.addChanges(dst, d.bytes(level, level+1, hour), int(s), 1)
+	s.addChanges(dst, d.bytes(level, hour), int(s), 1)
 	vector.AddUp(dst[:s])
 }

@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 // wander returns a day of levels that drift, stand still, drop to 0 and leap.
@@ -64,9 +66,29 @@ func TestADayGivesBackEverySumOfLevelsAndItsArea(t *testing.T) {
 			if !slices.Equal(got[:slots], want[:slots]) || d.Before(set, 0, hour+1) != area || d.Before(0, set, hour+1) != -area {
 				t.Fatalf("hour %d has %v and ends with the area %d, and not %v and %d", hour, got[:slots], d.Before(set, 0, hour+1), want[:slots], area)
 			}
+			if vector.SumsChanges() {
+				checkNarrow(t, &sum, &d, set, factor, 1+rng.IntN(100))
+			}
 		}
 		if !reflect.DeepEqual(w.Finish(), d) {
 			t.Fatal("a copy has other bytes")
+		}
+	}
+}
+
+// checkNarrow adds the levels of a finished sum some times in 32 bits.
+func checkNarrow(t *testing.T, wide *Sum, d *Day, set uint64, factor int64, times int) {
+	var sum NarrowSum
+	sum.Begin(wide.Shape, wide.Wanted)
+	for range times {
+		sum.Add(d, set, factor)
+	}
+	sum.Finish()
+	for i, own := range wide.Wanted {
+		got := make([]int32, own.Slots)
+		sum.AddTo(got, i)
+		if !slices.EqualFunc(got, wide.Levels(i)[:own.Slots], func(n int32, level int64) bool { return n == int32(level*int64(times)) }) {
+			t.Fatalf("%d times %v gave %v", times, wide.Levels(i)[:own.Slots], got)
 		}
 	}
 }

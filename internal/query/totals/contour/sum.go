@@ -15,7 +15,7 @@ type Sum struct {
 }
 
 // Hour is the first slots of one.
-type Hour struct{ Hour, Slots int }
+type Hour = vector.ChangedHour
 
 // Begin begins a sum in the hours that are wanted.
 func (s *Sum) Begin() {
@@ -23,20 +23,16 @@ func (s *Sum) Begin() {
 	clear(s.sums)
 }
 
-// Prefetch asks memory for what adding a set of a day's levels will read, but for the table. The set is not empty.
-func (s *Sum) Prefetch(d *Day, levels uint64) {
-	for _, own := range s.Wanted {
-		vector.Prefetch(d.bytes(bits.TrailingZeros64(levels), bits.Len64(levels), own.Hour))
-	}
-}
-
 // Add adds a set of a day's levels, times a factor.
 func (s *Sum) Add(d *Day, levels uint64, factor int64) {
 	// The other order would load each hour's sums just after a jump was stored into them, which stalls.
 	for ; levels != 0; levels &= levels - 1 {
 		level := bits.TrailingZeros64(levels)
+		for _, own := range s.Wanted {
+			vector.Prefetch(d.bytes(level, own.Hour))
+		}
 		for i, own := range s.Wanted {
-			s.addChanges(s.Levels(i), d.bytes(level, level+1, own.Hour), own.Slots, factor)
+			s.addChanges(s.Levels(i), d.bytes(level, own.Hour), own.Slots, factor)
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (w *Writer) Begin(levels int) { w.levels, w.entries, w.hours = levels, w.en
 // Copy adds the next hour of a level as another day has it.
 func (w *Writer) Copy(d *Day) {
 	hour, level := len(w.entries)/w.levels, len(w.entries)%w.levels
-	w.hours = append(w.hours, d.bytes(level, level+1, hour)...)
+	w.hours = append(w.hours, d.bytes(level, hour)...)
 	w.endHour(d.Before(1<<level, 0, hour+1) - d.Before(1<<level, 0, hour))
 }
 
@@ -126,10 +126,33 @@ func (w *Writer) Finish() Day {
 		union |= e.area ^ e.area>>63
 	}
 	areaSize, placeSize := sizeFor(union), sizeFor(int64(len(w.hours)))
+	var ends [64]int64
+	var passed int64
+	for i := range w.entries {
+		ends[i%w.levels] += int64(len(w.bytesOf(i)))
+	}
+	for level, size := range ends[:w.levels] {
+		ends[level], passed = passed, passed+size
+	}
 	b := make([]byte, 0, tableHead+len(w.entries)*(areaSize+placeSize)+len(w.hours)+Overread)
 	b = append(b, byte(w.levels), byte(areaSize), byte(placeSize))
-	for _, e := range w.entries {
-		b = appendNumber(appendNumber(b, e.area, areaSize), e.end, placeSize)
+	for i, e := range w.entries {
+		ends[i%w.levels] += int64(len(w.bytesOf(i)))
+		b = appendNumber(appendNumber(b, e.area, areaSize), ends[i%w.levels], placeSize)
 	}
-	return Day{b, append(b[len(b):], w.hours...)}
+	hours := b[len(b):]
+	for level := range w.levels {
+		for i := level; i < len(w.entries); i += w.levels {
+			hours = append(hours, w.bytesOf(i)...)
+		}
+	}
+	return Day{b, hours}
+}
+
+// bytesOf returns the hour of an entry.
+func (w *Writer) bytesOf(entry int) []byte {
+	if entry == 0 {
+		return w.hours[:w.entries[0].end]
+	}
+	return w.hours[w.entries[entry-1].end:w.entries[entry].end]
 }
