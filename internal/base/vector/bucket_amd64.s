@@ -169,7 +169,8 @@ turn:                            \
 // func bucketKernel(h *Bucket, first, end int)
 TEXT ·bucketKernel(SB), NOSPLIT, $8-24
 	MOVQ   h+0(FP), DI
-	IMUL3Q $BucketPage__size, end+16(FP), AX
+	MOVQ   end+16(FP), AX
+	IMUL3Q $BucketPage__size, AX, AX
 	LEAQ   Bucket_Pages(DI)(AX*1), AX
 	MOVQ   AX, last-8(SP)
 	MOVB   $(1<<const_Complete), Bucket_unfit(DI)

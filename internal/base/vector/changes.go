@@ -67,6 +67,8 @@ func (c *ChangeSum) forget() {
 }
 
 // changeUnpacker is how two blocks of codes of one width are brought to 32 bits.
+//
+//nolint:unused // the assembly reads it
 type changeUnpacker struct {
 	bytes  [8 * Block]byte
 	shifts [2 * Block]uint32

@@ -1,5 +1,31 @@
 #include "textflag.h"
 
+// PEAK goes through the levels from SI to DX, two blocks at a time. Y0 and Y1 have the first block and the last.
+#define PEAK(op, pair, single, join) \
+pair:                        \
+	CMPQ SI, CX;             \
+	JAE  single;             \
+	op   (SI), Y0, Y0;       \
+	op   32(SI), Y1, Y1;     \
+	ADDQ $64, SI;            \
+	JMP  pair;               \
+single:                      \
+	CMPQ SI, DX;             \
+	JAE  join;               \
+	op   (SI), Y0, Y0;       \
+join:                        \
+	op           Y1, Y0, Y0; \
+	VEXTRACTI128 $1, Y0, X1; \
+	op           X1, X0, X0; \
+	VPSHUFD      $0x4e, X0, X1; \
+	op           X1, X0, X0; \
+	VPSHUFD      $0xb1, X0, X1; \
+	op           X1, X0, X0; \
+	VMOVD        X0, AX;     \
+	MOVL         AX, peak+24(FP); \
+	VZEROUPPER;              \
+	RET
+
 // RUNS is the loop for codes that one instruction loads into Y0, and of which eight have so many bytes.
 #define RUNS(load, bytes, run, block) \
 run:                        \
@@ -164,32 +190,6 @@ done:
 	VMOVD X4, AX
 	MOVL  AX, sum+40(FP)
 	VZEROUPPER
-	RET
-
-// PEAK goes through the levels from SI to DX, two blocks at a time. Y0 and Y1 have the first block and the last.
-#define PEAK(op, pair, single, join) \
-pair:                        \
-	CMPQ SI, CX;             \
-	JAE  single;             \
-	op   (SI), Y0, Y0;       \
-	op   32(SI), Y1, Y1;     \
-	ADDQ $64, SI;            \
-	JMP  pair;               \
-single:                      \
-	CMPQ SI, DX;             \
-	JAE  join;               \
-	op   (SI), Y0, Y0;       \
-join:                        \
-	op           Y1, Y0, Y0; \
-	VEXTRACTI128 $1, Y0, X1; \
-	op           X1, X0, X0; \
-	VPSHUFD      $0x4e, X0, X1; \
-	op           X1, X0, X0; \
-	VPSHUFD      $0xb1, X0, X1; \
-	op           X1, X0, X0; \
-	VMOVD        X0, AX;     \
-	MOVL         AX, peak+24(FP); \
-	VZEROUPPER;              \
 	RET
 
 // func peakKernel(levels *int32, n int, least bool) (peak int32)

@@ -1,6 +1,15 @@
 #include "go_asm.h"
 #include "textflag.h"
 
+// LANE takes the lowest lane out of AX, and sets where its heights end and where its counts are. If none is left, those mean nothing.
+#define LANE(heights, counts) \
+	TZCNTQ AX, BX;                             \
+	BLSRQ  AX, AX;                             \
+	IMUL3Q $(4*const_countsApart), BX, counts; \
+	ADDQ   c+0(FP), counts;                    \
+	ANDL   $(const_Lanes-1), BX;               \
+	LEAQ   (DX)(BX*2), heights
+
 // ACROSS joins the four numbers of Y2 in its lowest.
 #define ACROSS(join) \
 	VEXTRACTF128 $1, Y2, X0; \
@@ -106,15 +115,6 @@ others:
 	VMOVSD       X2, ret+64(FP)
 	VZEROUPPER
 	RET
-
-// LANE takes the lowest lane out of AX, and sets where its heights end and where its counts are. If none is left, those mean nothing.
-#define LANE(heights, counts) \
-	TZCNTQ AX, BX;                             \
-	BLSRQ  AX, AX;                             \
-	IMUL3Q $(4*const_countsApart), BX, counts; \
-	ADDQ   c+0(FP), counts;                    \
-	ANDL   $(const_Lanes-1), BX;               \
-	LEAQ   (DX)(BX*2), heights
 
 #define ROW (2*const_Lanes)
 

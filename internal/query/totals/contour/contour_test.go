@@ -58,7 +58,7 @@ func TestADayGivesBackEverySumOfLevelsAndItsArea(t *testing.T) {
 				}
 				w.Copy(&d)
 			}
-			sum := Sum{Shape: s, Wanted: []Hour{{rng.IntN(dayHours), 1}, {hour, slots}}}
+			sum := Sum{Shape: s, Wanted: []Hour{{Hour: rng.IntN(dayHours), Slots: 1}, {Hour: hour, Slots: slots}}}
 			sum.Begin()
 			sum.Add(&d, set, factor)
 			sum.Finish()

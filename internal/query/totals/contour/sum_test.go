@@ -31,7 +31,7 @@ func BenchmarkSum(b *testing.B) {
 	var sum NarrowSum
 	var wanted []Hour
 	for hour := range dayHours {
-		wanted = append(wanted, Hour{hour, s})
+		wanted = append(wanted, Hour{Hour: hour, Slots: s})
 	}
 	for at := 0; b.Loop(); at = (at + together) % len(days) {
 		sum.Begin(s, wanted)
