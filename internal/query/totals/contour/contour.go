@@ -93,7 +93,7 @@ func (d *Day) place(level, hour int) int {
 	return int(number(d.Table[tableHead+((hour-1)*int(d.Table[0])+level+1)*entry-size:], size))
 }
 
-// bytes returns those of an hour of a level.
+// bytes returns the packed changes of an hour of a level.
 func (d *Day) bytes(level, hour int) []byte {
 	return d.Hours[d.place(level, hour):d.place(level, hour+1)]
 }
