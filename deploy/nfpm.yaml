@@ -5,6 +5,7 @@ arch: ${GOARCH}
 version: ${VERSION}
 version_schema: none
 section: net
+umask: 0o022
 maintainer: The Lacuna authors
 description: A replicated archive of monitoring history whose answers say how complete they are
 contents:

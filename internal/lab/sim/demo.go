@@ -36,6 +36,7 @@ func Demo(ctx context.Context, urls []string, out io.Writer, ready func()) error
 	if err != nil {
 		return err
 	}
+	f.spare(DemoSite)
 	if err := f.Declare(ctx, c, f.AllSites); err != nil {
 		return err
 	}
@@ -52,6 +53,13 @@ func Demo(ctx context.Context, urls []string, out io.Writer, ready func()) error
 		return nil
 	}
 	return err
+}
+
+// spare keeps a site from outages, in which its chart would have no readings.
+func (f *Federation) spare(name string) {
+	for _, site := range f.AllSites {
+		site.spared = site.Name == name
+	}
 }
 
 // Persistently returns a Feed.Send that, like a real producer, keeps trying

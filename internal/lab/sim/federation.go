@@ -100,6 +100,7 @@ type Site struct {
 	region    string
 	tier      string
 	lossEvery int64 // slots from one loss of a machine to its next, on average
+	spared    bool  // from outages
 }
 
 // New builds the federation that cfg describes.

@@ -1,5 +1,7 @@
 package sim
 
+import "math"
+
 // Span is a source's readings in consecutive slots, all of which share a fate.
 type Span struct {
 	// Slot is the first of N slots.
@@ -105,6 +107,9 @@ func (m *Machine) nextLoss(slot int64) interval {
 // nextOutage returns the first outage that ends after slot, in which every
 // machine of the site loses its readings.
 func (s *Site) nextOutage(slot int64) interval {
+	if s.spared {
+		return interval{math.MaxInt64, math.MaxInt64}
+	}
 	for cycle := slot / outageCycle; ; cycle++ {
 		d := dice(hash(s.key, saltOutage, cycle))
 		length := 10 + d.below(2*Hour/Period)
