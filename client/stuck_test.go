@@ -18,7 +18,8 @@ func TestADeadConnectionCostsAProducerOneWait(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c, nodes := fakeCluster(t, Config{Producer: true, Patience: time.Hour}, 1, savingAll)
 			n := nodes[0]
-			if n.stale = story.stale; story.outage > 0 {
+			n.stale = story.stale
+			if story.outage > 0 {
 				n.dead = true
 				time.AfterFunc(story.outage, func() { n.set(func() { n.dead = false }) })
 			}
