@@ -8,7 +8,14 @@ import (
 // addTrains adds gaps that lie within the buckets to those of a class.
 func (w *Worker) addTrains(trains []model.Train) {
 	const bucketsPerGap = 4 // a pass through more takes longer than a search for each gap's panes
+	const fewTrains = 4     // are not worth the bins
 	p := &w.panes
+	if len(p.buckets) <= fewBuckets && len(trains) <= fewTrains {
+		for _, t := range trains {
+			w.inGaps.addTrain(p, t)
+		}
+		return
+	}
 	if countGaps(trains)*bucketsPerGap >= len(p.buckets) && p.grid.Partitions() && !p.last &&
 		w.bins.Reset(len(p.buckets)+1, p.cuts[p.count()]-p.cuts[0], p.period, p.buckets[0].head, p.grid.Step) {
 		for _, t := range trains {
@@ -21,6 +28,22 @@ func (w *Worker) addTrains(trains []model.Train) {
 		for _, g := range t.Gaps {
 			w.inGaps.add(p, model.Span{From: t.Slot + g.From(), To: t.Slot + g.To()})
 		}
+	}
+}
+
+// addTrain adds a train that lies within the panes. It suits panes that each have many of its gaps.
+func (c *slotCounts) addTrain(p *panes, t model.Train) {
+	c.fill(p)
+	for gaps := t.Gaps; len(gaps) > 0; {
+		pane := p.paneOf(t.Slot + gaps[0].From())
+		end, n, slots := p.cuts[pane+1]-t.Slot, 0, int64(0)
+		for ; n < len(gaps) && gaps[n].To() <= end; n++ {
+			slots += gaps[n].Length()
+		}
+		if n == 0 {
+			c.add(p, model.Span{From: t.Slot + gaps[0].From(), To: t.Slot + gaps[0].To()})
+		}
+		c.slots[pane], gaps = c.slots[pane]+slots, gaps[max(n, 1):]
 	}
 }
 

@@ -130,20 +130,33 @@ func (w *Worker) gather(shares []Share, shareOf func(source int) int) {
 			continue
 		}
 		if last == nil || p.share != life.share || !s.livesLike(last) {
-			if repeats > 0 {
-				w.alike[life] += repeats
-			}
+			w.addLives(shares, &life, repeats)
 			share := &shares[p.share]
-			share.Start, around, last, repeats = min(share.Start, s.Life.From), s.Around(share.Span), s, 0
-			life = likeness{share: p.share, source: s.within(around)}
-			life.source.Limits = model.Limits{}
+			if last == nil || !s.livesLike(last) {
+				around = s.Around(share.Span)
+				life.source = s.within(around)
+				life.source.Limits = model.Limits{}
+			}
+			share.Start, life.share, last, repeats = min(share.Start, s.Life.From), p.share, s, 0
 		}
 		repeats++
 		c := w.cohortOf(i, s.Period, s.kindIn(around))
 		c.picks, c.reach = append(c.picks, p), max(c.reach, s.Reach())
 	}
-	if repeats > 0 {
-		w.alike[life] += repeats
+	w.addLives(shares, &life, repeats)
+}
+
+// fewBuckets take less time to add to than a map does.
+const fewBuckets = 16
+
+// addLives counts a life of so many sources.
+func (w *Worker) addLives(shares []Share, life *likeness, sources int64) {
+	switch {
+	case sources == 0:
+	case shares[life.share].Buckets <= fewBuckets:
+		shares[life.share].AddLife(&life.source, sources)
+	default:
+		w.alike[*life] += sources
 	}
 }
 

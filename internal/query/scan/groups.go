@@ -28,9 +28,9 @@ const (
 
 // group is the sources with equal labels, among those that this replica scans.
 type group struct {
-	member *catalog.Machine
-	whole  bool // no other replica scans sources of it
-	tasks  int  // that have sources of it
+	member uint32 // the id of any of its machines
+	whole  bool   // no other replica scans sources of it
+	tasks  int    // that have sources of it
 
 	mu        sync.Mutex
 	stretches []stretch
@@ -100,7 +100,7 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 		s.addTasks(shard, lists, taskSize(scanned, scanning/time.Duration(scanned), idleCores))
 	}
 	if s.Level && !s.LevelReduction().Additive() && !s.ByMachine() { // a group holds its curves until its last task has ended
-		slices.SortStableFunc(s.tasks, func(a, b task) int { return cmp.Compare(a.groups[0].member.ID, b.groups[0].member.ID) })
+		slices.SortStableFunc(s.tasks, func(a, b task) int { return cmp.Compare(a.groups[0].member, b.groups[0].member) })
 	}
 	return total + scanning + time.Duration(len(s.groups))*s.GroupCost()
 }
@@ -192,7 +192,7 @@ func (s *scan) groupOf(m *catalog.Machine) *group {
 	s.key = s.AppendKey(s.key[:0], m)
 	g := s.groups[string(s.key)]
 	if g == nil {
-		g = &group{member: m, whole: s.holdsGroupOf(m)}
+		g = &group{member: m.ID, whole: s.holdsGroupOf(m)}
 		s.groups[string(s.key)] = g
 	}
 	return g

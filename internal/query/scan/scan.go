@@ -97,7 +97,7 @@ type worker struct {
 	levels levelWork
 	totals totals.Worker
 	share  level.Share // to which totals add
-	alone  [pageSources]group
+	alone  [maxTaskSources]group
 	holes  []model.Hole
 	series subanswer.ColumnWriter
 	report wire.Report
@@ -229,7 +229,7 @@ func (s *scan) foldEach(ctx context.Context, w *worker) error {
 	for first, n := 0, 0; first < len(w.sources); first += n {
 		n = min(w.reader.Batch(first, len(w.sources), pageSources)-first, max(taskCells/s.Buckets, 1))
 		for i := range n {
-			w.alone[i] = group{member: w.sources[first+i].Machine, whole: true, tasks: 1}
+			w.alone[i] = group{member: w.sources[first+i].ID.Machine(), whole: true, tasks: 1}
 			groups[i], rows[i] = &w.alone[i], uint8(i)
 		}
 		if err := s.foldGroups(ctx, w, groups[:n], first, rows[:n]); err != nil {

@@ -50,7 +50,7 @@ func (s *scan) divideTotals(keeper *totals.Keeper, idleCores int) (total time.Du
 	}
 	s.Selected, s.audits = left, keeper.Audit
 	s.summed = &totals.Question{Grid: s.Grid, Then: s.Then, Inventory: s.Inventory, Reports: !s.CellsOnly}
-	slices.SortStableFunc(sheaves, func(a, b sheaf) int { return cmp.Compare(a.group.member.ID, b.group.member.ID) })
+	slices.SortStableFunc(sheaves, func(a, b sheaf) int { return cmp.Compare(a.group.member, b.group.member) })
 	for i := range sheaves {
 		total += sheaves[i].cost
 	}
