@@ -21,6 +21,8 @@ type lateIndex struct {
 	core  model.Span
 	// later has the terms that are not their machine's first.
 	later members
+	// first is the least name of the slice's machines.
+	first string
 }
 
 // lateGroup is the terms of a slice that have one and the same late description.
@@ -57,6 +59,9 @@ func (s *Catalog) lateIndexOf(slice *Slice) *lateIndex {
 				index.whole.terms.add(i)
 				group.reach = cover(group.reach, reach)
 			}
+		}
+		if len(slice.Machines) > 0 {
+			index.first = slice.Machines[0].Name
 		}
 		index.core = model.Span{To: model.Forever}
 		for i := range index.groups {
@@ -105,16 +110,23 @@ func (s *Catalog) LateAmong(names, matchers Matchers, span model.Span) (named wi
 	}
 	var asked []askedTerms
 	var all lateGroup
-	bySlice := map[uint32]members{}
-	s.match(targets.always, func(slice *Slice, matched members) {
-		index := s.lateIndexOf(slice)
-		if index.whole.reach.Intersect(span).Empty() {
+	var bySlice []sliceTerms
+	var known, passed []uint32 // the metrics of the last slice, and those that the names pass
+	s.matchWhile(targets.always, func(slice *Slice) bool { return !s.lateIndexOf(slice).whole.reach.Intersect(span).Empty() }, func(slice *Slice, matched members) {
+		if !slices.Equal(slice.Metrics(), known) {
+			known = slice.Metrics()
+			passed = slices.DeleteFunc(append(passed[:0], known...), func(id uint32) bool { return !names.Pass(s.MetricName(id)) })
+		}
+		asked = s.appendAsked(asked[:0], slice, matched, passed, targets)
+		touched := slice.late.touch(&all, asked, span)
+		if touched == (members{}) {
 			return
 		}
-		asked = s.appendAsked(asked[:0], slice, matched, names, targets)
-		if touched := index.touch(&all, asked, span); touched != (members{}) {
-			first := slice.Machines[touched.first()].Name
-			named.Machine, bySlice[slice.ID] = min(cmp.Or(named.Machine, first), first), touched
+		bySlice = append(bySlice, sliceTerms{slice, touched})
+		if len(bySlice) == 1 {
+			named.Machine = slice.Machines[touched.first()].Name
+		} else if slice.late.first < named.Machine {
+			named.Machine = min(named.Machine, slice.Machines[touched.first()].Name)
 		}
 	})
 	named.ID, named.Kind, named.From, named.To, named.Made = all.id, wire.Late, all.From, all.To, all.made
@@ -126,12 +138,10 @@ func (s *Catalog) LateAmong(names, matchers Matchers, span model.Span) (named wi
 }
 
 // appendAsked appends the terms that a question selects in a slice, among those that match its sites and machines.
-func (s *Catalog) appendAsked(asked []askedTerms, slice *Slice, matched members, names Matchers, targets *targetFilter) []askedTerms {
+func (s *Catalog) appendAsked(asked []askedTerms, slice *Slice, matched members, metrics []uint32, targets *targetFilter) []askedTerms {
 	matched = targets.tests.apply(slice, matched)
-	for _, id := range slice.Metrics() {
-		if names.Pass(s.MetricName(id)) {
-			asked = append(asked, askedTerms{id, matched.common(&slice.metricSources(id).members)})
-		}
+	for _, id := range metrics {
+		asked = append(asked, askedTerms{id, matched.common(&slice.metricSources(id).members)})
 	}
 	if !s.hasTargets {
 		return asked
@@ -177,15 +187,21 @@ func (g *lateGroup) addAsked(touched *members, asked []askedTerms) (isAsked bool
 	return isAsked
 }
 
-// countMachines counts the machines to which some terms belong. The terms are given by the id of their slice.
-func (s *Catalog) countMachines(bySlice map[uint32]members) (n int) {
+// sliceTerms is some terms of a slice.
+type sliceTerms struct {
+	slice *Slice
+	terms members
+}
+
+// countMachines counts the machines to which some terms belong. The terms are in the order of their slices' ids.
+func (s *Catalog) countMachines(bySlice []sliceTerms) (n int) {
 	isAmong := func(m *Machine) bool {
-		terms := bySlice[m.Slice]
+		i, found := slices.BinarySearchFunc(bySlice, m.Slice, func(own sliceTerms, id uint32) int { return cmp.Compare(own.slice.ID, id) })
 		at, _ := s.slices[m.Slice].position(m)
-		return terms.has(at)
+		return found && bySlice[i].terms.has(at)
 	}
-	for id, terms := range bySlice {
-		slice := s.slices[id]
+	for _, own := range bySlice {
+		slice, terms := own.slice, own.terms
 		n += terms.count()
 		for later := terms.common(&slice.late.later); later != (members{}); later.remove(later.first()) {
 			m := slice.Machines[later.first()]

@@ -18,6 +18,8 @@ type Selected struct {
 	Terms bool
 
 	ends ends // of the Sources, or of more
+	// matched has the machines of the Sources, unless it has another number of members.
+	matched members
 }
 
 // Select returns the sources of a metric whose machines match, in order of slice id. Equal
@@ -44,22 +46,16 @@ func (s *Catalog) SelectIn(slice uint32, metric string, matchers Matchers) Selec
 
 func selectIn(slice *Slice, metric uint32, matched members) Selected {
 	all := slice.metricSources(metric)
-	left := all.members
-	left.subtract(&matched)
-	if left == (members{}) {
-		return Selected{Slice: slice, Sources: all.sources, Whole: true, Terms: all.terms, ends: all.ends}
-	}
-	sources := make([]Source, 0, len(all.sources)-left.count())
-	next := 0
-	for i := range slice.Machines {
-		if all.members.has(i) {
-			if matched.has(i) {
-				sources = append(sources, all.sources[next])
-			}
-			next++
+	s := Selected{Slice: slice, Sources: all.sources, Terms: all.terms, ends: all.ends, matched: matched.common(&all.members)}
+	s.Whole = s.matched == all.members
+	if !s.Whole {
+		places := s.matched.among(&all.members)
+		s.Sources = make([]Source, 0, places.count())
+		for i := range places.all {
+			s.Sources = append(s.Sources, all.sources[i])
 		}
 	}
-	return Selected{Slice: slice, Sources: sources, Terms: all.terms, ends: all.ends}
+	return s
 }
 
 // SelectMachines returns the terms that match, sorted by name and term.
@@ -88,8 +84,16 @@ func (s *Slice) position(m *Machine) (int, bool) {
 
 // match visits each slice in which machines match, in order of id.
 func (s *Catalog) match(matchers Matchers, visit func(*Slice, members)) {
+	s.matchWhile(matchers, func(*Slice) bool { return true }, visit)
+}
+
+// matchWhile is match, but passes over the slices that are not wanted when their turn comes.
+func (s *Catalog) matchWhile(matchers Matchers, wanted func(*Slice) bool, visit func(*Slice, members)) {
 	f := newFilter(matchers)
 	try := func(slice *Slice, candidates members) {
+		if !wanted(slice) {
+			return
+		}
 		if matched := f.apply(slice, candidates); matched != (members{}) {
 			visit(slice, matched)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unique"
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
 )
@@ -72,6 +73,36 @@ func (m *members) count() (n int) {
 	return n
 }
 
+// first returns the least member of a set that is not empty.
+func (m *members) first() int {
+	word := slices.IndexFunc(m[:], func(word uint64) bool { return word != 0 })
+	return 64*word + bits.TrailingZeros64(m[word])
+}
+
+// all yields the members in order.
+func (m *members) all(yield func(int) bool) {
+	for i, word := range m {
+		for ; word != 0; word &= word - 1 {
+			if !yield(64*i + bits.TrailingZeros64(word)) {
+				return
+			}
+		}
+	}
+}
+
+// among returns the rank that each member has in a set which has them all.
+func (m *members) among(set *members) (ranks members) {
+	if *set == firstMembers(set.count()) {
+		return *m
+	}
+	rank := 0
+	for i := range set.all {
+		ranks[rank/64] |= m[i/64] >> (i % 64) & 1 << (rank % 64)
+		rank++
+	}
+	return ranks
+}
+
 // posting is the machines of a slice that share one value of a label.
 type posting struct {
 	value   string
@@ -94,7 +125,9 @@ func (s *Slice) buildIndex() {
 			if !ok {
 				at = len(s.index[l.Name])
 				place[l] = at
-				s.index[l.Name] = append(s.index[l.Name], posting{value: l.Value})
+				// Slices then share the bytes of labels, which so stay in a core's cache.
+				name := unique.Make(l.Name).Value()
+				s.index[name] = append(s.index[name], posting{value: unique.Make(l.Value).Value()})
 			}
 			s.index[l.Name][at].members.add(i)
 		}

@@ -2,94 +2,133 @@ package catalog
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 )
 
-// Variety yields at least one of the selected machines for each combination of values that they have for some labels.
-// Where the slice's index can tell, it looks at no others, each of which would be several waits for memory.
-func (s *Selected) Variety(labels []string) iter.Seq[*Machine] {
-	return func(yield func(*Machine) bool) {
-		switch alike := s.Slice.partition(labels); {
-		case len(alike) == 1 && len(s.Sources) > 0:
-			yield(s.Sources[0].Machine)
-		case alike != nil && len(s.Sources) == len(s.Slice.Machines):
-			for i := range alike {
-				if !yield(s.Slice.Machines[alike[i].first()]) {
-					return
-				}
-			}
-		default:
-			for i, like := range s.Likes(labels) {
-				if like == i && !yield(s.Sources[i].Machine) {
-					return
-				}
-			}
+// Alike is the selected machines of a slice that agree in some labels.
+type Alike struct {
+	// Values has the value of each of the labels.
+	Values []string
+
+	slice             *Slice
+	members, selected members
+}
+
+// Machine returns the first of the machines.
+func (a *Alike) Machine() *Machine { return a.slice.Machines[a.members.first()] }
+
+// Sources has a bit for each of the machines' sources, by its index among the selected ones. Those must be of streams.
+func (a *Alike) Sources() [SliceSize / 64]uint64 { return a.members.among(&a.selected) }
+
+// Places has those bits by the index among all the slice's sources of a metric.
+func (a *Alike) Places(metric uint32) [SliceSize / 64]uint64 {
+	return a.members.among(&a.slice.metricSources(metric).members)
+}
+
+// Splitter finds the machines that are alike from the indexes of their slices. A look at a machine would wait for memory
+// several times. It reuses its memory, and its zero value is ready.
+type Splitter struct {
+	labels   []string
+	postings [][]posting // of each label
+	alike    Alike
+}
+
+// Split yields the selected machines for each combination of values that they have for some labels. Each lasts until the next.
+func (p *Splitter) Split(s *Selected, labels []string) iter.Seq[*Alike] {
+	return func(yield func(*Alike) bool) {
+		all := p.begin(s, labels)
+		if all != (members{}) {
+			p.split(all, 0, yield)
 		}
 	}
 }
 
-// Likes yields for each source, in order, an earlier one whose machine agrees with its own in some labels, or else
-// itself. Both are indexes. It looks at no machine, and so may miss a likeness.
-func (s *Selected) Likes(labels []string) iter.Seq2[int, int] {
-	return func(yield func(source, like int) bool) {
-		var setOf [SliceSize]uint8
-		alike := s.Slice.partition(labels)
-		for set := range alike {
-			for i, word := range alike[set] {
-				for ; word != 0; word &= word - 1 {
-					setOf[64*i+bits.TrailingZeros64(word)] = uint8(set)
-				}
-			}
-		}
-		var seen members
-		var first [SliceSize]uint8
-		place := 0
-		for i := range s.Sources {
-			for s.Slice.Machines[place] != s.Sources[i].Machine {
-				place++
-			}
-			set := int(setOf[place])
-			if alike == nil || !seen.has(set) {
-				seen.add(set)
-				first[set] = uint8(i)
-			}
-			if !yield(i, int(first[set])) {
-				return
-			}
-		}
-	}
-}
-
-// partition returns the sets of machines that agree in some labels, or nil if it cannot tell cheaply.
-func (s *Slice) partition(labels []string) []members {
-	if slices.Contains(labels, MachineLabel) {
-		return nil
-	}
-	sets := []members{firstMembers(len(s.Machines))}
+func (p *Splitter) begin(s *Selected, labels []string) members {
+	p.labels, p.postings = labels, p.postings[:0]
 	for _, label := range labels {
-		postings := s.postings(label) // there are none for the site, which is the slice's
-		if len(postings) <= 1 {
-			continue
+		if label == SiteLabel || label == MachineLabel {
+			p.postings = append(p.postings, nil)
+		} else {
+			p.postings = append(p.postings, s.Slice.postings(label))
 		}
-		if len(sets)*len(postings) > SliceSize {
-			return nil
-		}
-		var finer []members
-		for _, set := range sets {
-			for i := range postings {
-				if both := set.common(&postings[i].members); both != (members{}) {
-					finer = append(finer, both)
-				}
-			}
-		}
-		sets = finer
 	}
-	return sets
+	p.alike = Alike{Values: slices.Grow(p.alike.Values[:0], len(labels))[:len(labels)], slice: s.Slice, selected: s.machines()}
+	return p.alike.selected
 }
 
-// first returns the least member of a set that is not empty.
-func (m *members) first() int {
-	word := slices.IndexFunc(m[:], func(word uint64) bool { return word != 0 })
-	return 64*word + bits.TrailingZeros64(m[word])
+// split yields some machines, which agree in the first few labels, by their values of the others.
+func (p *Splitter) split(left members, label int, yield func(*Alike) bool) (more bool) {
+	const lookCost = 32 // postings take as long as a look at a machine
+	if label == len(p.labels) {
+		p.alike.members = left
+		return yield(&p.alike)
+	}
+	name, postings, value := p.labels[label], p.postings[label], &p.alike.Values[label]
+	switch {
+	case name == SiteLabel:
+		*value = p.alike.slice.Site
+		return p.split(left, label+1, yield)
+	case name == MachineLabel || len(postings) > lookCost*left.count():
+		return p.splitByLooks(left, label, yield)
+	case len(postings) == 0:
+		*value = ""
+		return p.split(left, label+1, yield)
+	}
+	for i := 0; left != (members{}); i++ {
+		own := left.common(&postings[i].members)
+		*value = postings[i].value
+		if own != (members{}) && !p.split(own, label+1, yield) {
+			return false
+		}
+		left.subtract(&own)
+	}
+	return true
+}
+
+// splitByLooks is split for a few machines, or for their names. The terms of a machine lie side by side.
+func (p *Splitter) splitByLooks(left members, label int, yield func(*Alike) bool) (more bool) {
+	name, machines := p.labels[label], p.alike.slice.Machines
+	for left != (members{}) {
+		var own members
+		value := machines[left.first()].Label(name)
+		for i := range left.all {
+			if machines[i].Label(name) == value {
+				own.add(i)
+			} else if name == MachineLabel {
+				break
+			}
+		}
+		p.alike.Values[label] = value
+		if !p.split(own, label+1, yield) {
+			return false
+		}
+		left.subtract(&own)
+	}
+	return true
+}
+
+// Agree tells whether the selected machines have the same values for some labels, of which none is [MachineLabel].
+func (s *Selected) Agree(labels []string) bool {
+	all := s.machines()
+	return !slices.ContainsFunc(labels, func(label string) bool {
+		return label != SiteLabel && slices.ContainsFunc(s.Slice.postings(label), func(p posting) bool {
+			own := all.common(&p.members)
+			return own != members{} && own != all
+		})
+	})
+}
+
+// machines returns the machines of the sources.
+func (s *Selected) machines() (found members) {
+	if s.matched.count() == len(s.Sources) { // nobody has taken any away
+		return s.matched
+	}
+	place := 0
+	for i := range s.Sources {
+		for s.Slice.Machines[place] != s.Sources[i].Machine {
+			place++
+		}
+		found.add(place)
+	}
+	return found
 }

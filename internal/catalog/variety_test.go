@@ -2,13 +2,14 @@ package catalog
 
 import (
 	"fmt"
-	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-func TestVarietyHasEachCombinationOfTheSelectedAndNoOther(t *testing.T) {
+func TestASplitHasEachCombinationOfTheSelectedAndNoOther(t *testing.T) {
 	d := machines(0, 1500)
 	for i := range d.Machines {
 		m := &d.Machines[i]
@@ -27,31 +28,42 @@ func TestVarietyHasEachCombinationOfTheSelectedAndNoOther(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, by := range [][]string{nil, {"site", "hall"}, {"gpu"}, {"os", "gpu", "none"}, {"rack", "seat"},
-			{"machine"}} {
-			for _, selected := range s.Select(s.Metrics()[0], matchers) {
-				got, want, looks := map[string]bool{}, map[string]bool{}, 0
-				key := func(m *Machine) (key string) {
-					for _, name := range by {
-						key += m.Label(name) + "/"
-					}
-					return key
-				}
-				for _, source := range selected.Sources {
-					want[key(source.Machine)] = true
-				}
-				for m := range selected.Variety(by) {
-					got[key(m)], looks = true, looks+1
-				}
-				for i, like := range selected.Likes(by) {
-					if like > i || key(selected.Sources[i].Machine) != key(selected.Sources[like].Machine) {
-						t.Fatalf("%s by %v: source %d is said to be like %d", match, by, i, like)
-					}
-				}
-				if !maps.Equal(got, want) || match == "" && len(want) <= 6 && looks > len(want) {
-					t.Fatalf("%s by %v: got %v in %d looks, want %v", match, by, got, looks, want)
-				}
+			{"seat", "os", "gpu", "rack"}, {"machine"}, {"os", "machine"}} {
+			for _, selected := range slices.Concat(s.Select("jobs", matchers), s.Select("queue", matchers)) {
+				checkSplit(t, selected, by)
+				selected.Sources = slices.DeleteFunc(slices.Clone(selected.Sources), func(s Source) bool { return s.Machine.ID%5 < 2 })
+				checkSplit(t, selected, by)
 			}
 		}
+	}
+}
+
+func checkSplit(t *testing.T, selected Selected, by []string) {
+	seen, sources := map[string]bool{}, 0
+	for alike := range new(Splitter).Split(&selected, by) {
+		metric, key := selected.Sources[0].Metric, strings.Join(alike.Values, "/")
+		var got, placed, want []Source
+		for _, source := range selected.Sources {
+			if slices.EqualFunc(by, alike.Values, func(name, value string) bool { return source.Machine.Label(name) == value }) {
+				want = append(want, source)
+			}
+		}
+		for i := range new(members(alike.Sources())).all {
+			got = append(got, selected.Sources[i])
+		}
+		for i := range new(members(alike.Places(metric))).all {
+			placed = append(placed, selected.Slice.Sources(metric)[i])
+		}
+		if seen[key] || !slices.Equal(got, want) || !slices.Equal(placed, want) || alike.Machine() != want[0].Machine {
+			t.Fatalf("by %v, %q has %d and %d sources, and not once %d", by, key, len(got), len(placed), len(want))
+		}
+		seen[key], sources = true, sources+len(got)
+	}
+	if !slices.Contains(by, MachineLabel) && selected.Agree(by) != (len(seen) <= 1) {
+		t.Fatalf("by %v, %d sets are said to agree, or one is not", by, len(seen))
+	}
+	if sources != len(selected.Sources) {
+		t.Fatalf("by %v, %d of %d sources are in a set", by, sources, len(selected.Sources))
 	}
 }
 

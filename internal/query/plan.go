@@ -412,21 +412,15 @@ func noMatch(ctx context.Context, s wire.Selection, matchers catalog.Matchers, s
 
 // representatives returns one machine of each group among some sources, by the group's key.
 func representatives(q *scan.Question, selected []catalog.Selected) map[string]*catalog.Machine {
-	found := make(map[string]*catalog.Machine, len(selected))
+	found := map[string]*catalog.Machine{}
 	var key []byte
-	note := func(m *catalog.Machine) bool {
-		key = q.AppendKey(key[:0], m)
-		if found[string(key)] == nil {
-			found[string(key)] = m
-		}
-		return true
-	}
+	var splitter catalog.Splitter
 	for i := range selected {
-		s := &selected[i]
-		if q.BySliceAlone() && len(s.Sources) > 0 {
-			note(s.Sources[0].Machine)
-		} else {
-			s.Variety(q.By)(note)
+		for alike := range splitter.Split(&selected[i], q.By) {
+			key = q.AppendKeyOf(key[:0], alike)
+			if found[string(key)] == nil {
+				found[string(key)] = alike.Machine()
+			}
 		}
 	}
 	return found

@@ -158,7 +158,7 @@ func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span mode
 			}
 		}
 		if !p.without && len(p.grouping) > 0 {
-			for range selected.Variety(p.grouping) {
+			for range new(catalog.Splitter).Split(&selected, p.grouping) {
 				s.series++
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/internal/view"
 )
 
@@ -125,7 +126,9 @@ func (s *scan) addSlice(shard int, selected *catalog.Selected) {
 		s.addTogether(shard, []*catalog.Selected{selected}, len(selected.Sources))
 		return
 	}
-	s.addTask(shard, inStoreOrder(selected.Sources), []*group{s.groupOf(selected.Sources[0].Machine)})
+	for alike := range s.splitter.Split(selected, s.By) { // there is one
+		s.addTask(shard, inStoreOrder(selected.Sources), []*group{s.groupOf(alike)})
+	}
 }
 
 // addTasks cuts the sources of a shard's slices into tasks of at most some size. Files keep a slice's sources side by
@@ -171,24 +174,32 @@ func (g grouped) Swap(i, j int) {
 	g.groups[i], g.groups[j] = g.groups[j], g.groups[i]
 }
 
-// appendGroups appends the group of each source, or nil if each is one of its own. A look at every machine would wait
-// for memory several times.
+// appendGroups appends the group of each source, or nil if each is one of its own.
 func (s *scan) appendGroups(groups []*group, selected *catalog.Selected) []*group {
 	first := len(groups)
 	groups = append(groups, make([]*group, len(selected.Sources))...)
 	if s.ByMachine() {
 		return groups
 	}
-	for i, like := range selected.Likes(s.By) {
-		if like == i {
-			groups[first+i] = s.groupOf(selected.Sources[i].Machine)
+	for alike := range s.splitter.Split(selected, s.By) {
+		g, sources := s.groupOf(alike), tile.Set(alike.Sources())
+		for i := range sources.All {
+			groups[first+i] = g
 		}
-		groups[first+i] = groups[first+like]
 	}
 	return groups
 }
 
-func (s *scan) groupOf(m *catalog.Machine) *group {
+func (s *scan) groupOf(alike *catalog.Alike) *group {
+	s.key = s.AppendKeyOf(s.key[:0], alike)
+	g := s.groups[string(s.key)]
+	if g == nil {
+		return s.groupOfMachine(alike.Machine())
+	}
+	return g
+}
+
+func (s *scan) groupOfMachine(m *catalog.Machine) *group {
 	s.key = s.AppendKey(s.key[:0], m)
 	g := s.groups[string(s.key)]
 	if g == nil {
@@ -203,17 +214,7 @@ func (q *Question) InOneGroup(s catalog.Selected) bool {
 	if q.ByMachine() || q.BySliceAlone() {
 		return !q.ByMachine()
 	}
-	return q.haveOneGroup(s)
-}
-
-// haveOneGroup is apart from InOneGroup, since its argument moves to the heap.
-func (q *Question) haveOneGroup(s catalog.Selected) bool {
-	for m := range s.Variety(q.By) {
-		if q.Compare(s.Sources[0].Machine, m) != 0 {
-			return false
-		}
-	}
-	return true
+	return s.Agree(q.By)
 }
 
 // holdsGroupOf tells whether the scan has every matched source of a machine's group.

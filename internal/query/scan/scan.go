@@ -79,7 +79,7 @@ type scan struct {
 	groups    map[string]*group // by key
 	key       []byte
 	ofSources []*group // is reused while tasks are made
-	lanes     []uint8  // likewise
+	splitter  catalog.Splitter
 	tasks     []task
 	summed    *totals.Question // if any task has sheaves
 	audits    bool

@@ -138,7 +138,7 @@ func (s *scan) joinedTask(machines [][]catalog.Source) (t task) {
 	}
 	all := make([]placed, 0, 2*len(machines))
 	for machine, terms := range machines {
-		g := s.groupOf(terms[0].Machine)
+		g := s.groupOfMachine(terms[0].Machine)
 		row := slices.Index(t.groups, g)
 		if row < 0 {
 			row, t.groups = len(t.groups), append(t.groups, g)

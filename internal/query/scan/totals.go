@@ -77,23 +77,12 @@ func (s *scan) takeSheaves(keeper *totals.Keeper, sheaves []sheaf, selected *cat
 		return sheaves, *selected
 	}
 	first, shard := len(sheaves), s.Shards[selected.Slice.Shard]
-	all, fit := roster.All()
-	if all == fit && s.wantsWhole(*selected) {
-		sheaves = append(sheaves, sheaf{Sheaf: totals.Sheaf{Roster: roster, Lanes: all}, shard: shard, group: s.groupOf(selected.Sources[0].Machine)})
-	} else {
-		s.ofSources, s.lanes = s.appendGroups(s.ofSources[:0], selected), roster.Places(s.lanes[:0], selected.Sources)
-		for i, lane := range s.lanes {
-			if !fit.Has(int(lane)) {
-				continue
-			}
-			at := len(sheaves) - 1
-			for at >= first && sheaves[at].group != s.ofSources[i] {
-				at--
-			}
-			if at < first {
-				at, sheaves = len(sheaves), append(sheaves, sheaf{Sheaf: totals.Sheaf{Roster: roster}, shard: shard, group: s.ofSources[i]})
-			}
-			sheaves[at].Lanes.Flip(int(lane))
+	metric, wanted := selected.Sources[0].ID.Metric(), totals.Lanes{}
+	for alike := range s.splitter.Split(selected, s.By) {
+		lanes, fitting := roster.LanesAt(alike.Places(metric))
+		wanted = totals.Either(wanted, lanes)
+		if fitting != (totals.Lanes{}) {
+			sheaves = append(sheaves, sheaf{Sheaf: totals.Sheaf{Roster: roster, Lanes: fitting}, shard: shard, group: s.groupOf(alike)})
 		}
 	}
 	var served totals.Lanes
@@ -101,7 +90,7 @@ func (s *scan) takeSheaves(keeper *totals.Keeper, sheaves []sheaf, selected *cat
 	for _, own := range sheaves[first:] {
 		lacking, ok := keeper.Admit(own.Sheaf, s.Span)
 		if ok {
-			own.cost = s.sheafCost(own.Size(), lacking, own.Lanes != fit, selected.Sources[0].Stream)
+			own.cost = s.sheafCost(own.Size(), lacking, own.Lanes != roster.Fit(), selected.Sources[0].Stream)
 			admitted, served = append(admitted, own), totals.Either(served, own.Lanes)
 		}
 	}
@@ -110,13 +99,8 @@ func (s *scan) takeSheaves(keeper *totals.Keeper, sheaves []sheaf, selected *cat
 	}
 	left = *selected
 	left.Sources, left.Whole = nil, false
-	if served == all {
-		return admitted, left
-	}
-	for i, lane := range s.lanes {
-		if !served.Has(int(lane)) {
-			left.Sources = append(left.Sources, selected.Sources[i])
-		}
+	if served != wanted {
+		left.Sources = roster.Lacking(served, selected.Sources)
 	}
 	return admitted, left
 }

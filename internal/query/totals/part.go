@@ -1,6 +1,7 @@
 package totals
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -20,8 +21,12 @@ type part struct {
 
 func newPart(of *cast, lanes Lanes, b branches) *part {
 	p := &part{branches: b, lanes: int64(count(both(of.lanes, lanes)))}
-	for rank, lane := range of.laneOf {
-		p.ranks[rank/64] |= lanes[lane/64] >> (lane % 64) & 1 << (rank % 64)
+	for i, rank := 0, 0; i < len(lanes); i, rank = i+1, rank+bits.OnesCount64(of.lanes[i]) {
+		own := vector.SqueezeBits(lanes[i], of.lanes[i])
+		p.ranks[rank/64] |= own << (rank % 64)
+		if rank%64 > 0 {
+			p.ranks[rank/64+1] |= own >> (64 - rank%64)
+		}
 	}
 	return p
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -19,6 +20,7 @@ type Roster struct {
 
 	declared []catalog.Source // in the catalog's order and memory
 	laneOf   []uint8          // of each of those
+	inOrder  bool             // each has its index as its lane
 	sources  []catalog.Source // by lane
 	machines []uint32         // by lane
 	until    []int64          // likewise; see [model.LevelSource]
@@ -72,6 +74,7 @@ func newRoster(b *book, declared []catalog.Source, revision uint64, horizon int6
 			r.pace = p
 		}
 	}
+	r.inOrder = slices.IsSorted(r.laneOf)
 	for lane := range r.sources {
 		s := &r.sources[lane]
 		include(&r.all, lane)
@@ -157,20 +160,33 @@ func (r *Roster) mayBeBlind(lanes Lanes, span model.Span) (found Lanes) {
 	return found
 }
 
-// Places appends the lane of each of some sources, which are among the declared ones and in their order.
-func (r *Roster) Places(lanes []uint8, sources []catalog.Source) []uint8 {
-	at := 0
-	for i := range sources {
-		for r.declared[at].ID != sources[i].ID {
-			at++
-		}
-		lanes = append(lanes, r.laneOf[at])
+// LanesAt returns the lanes of the declared sources with some indexes, and those of them that records may have.
+func (r *Roster) LanesAt(places tile.Set) (lanes, fit Lanes) {
+	if r.inOrder {
+		return places, both(places, r.fit)
 	}
-	return lanes
+	for i := range places.All {
+		include(&lanes, int(r.laneOf[i]))
+	}
+	return lanes, both(lanes, r.fit)
 }
 
-// All returns every lane, and those that records may have.
-func (r *Roster) All() (all, fit Lanes) { return r.all, r.fit }
+// Lacking returns the sources that a set of lanes lacks, of some that are among the declared ones and in their order.
+func (r *Roster) Lacking(lanes Lanes, sources []catalog.Source) (lacking []catalog.Source) {
+	at := 0
+	for _, s := range sources {
+		for r.declared[at].ID != s.ID {
+			at++
+		}
+		if !lanes.Has(int(r.laneOf[at])) {
+			lacking = append(lacking, s)
+		}
+	}
+	return lacking
+}
+
+// Fit returns the lanes that records may have.
+func (r *Roster) Fit() Lanes { return r.fit }
 
 // Sources appends the sources of some lanes, in the order of their ids.
 func (r *Roster) Sources(dst []catalog.Source, lanes Lanes) []catalog.Source {
