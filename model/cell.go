@@ -204,8 +204,14 @@ func (r Reduction) Figures(c *Cell) Figures {
 
 // BareFigures is [Reduction.Figures] without their Rounding, which costs more than they do.
 func (r Reduction) BareFigures(c *Cell) Figures {
-	if r.Across == AcrossSum && min(c.Complete, c.Seen, c.Certain) > 0 && c.Optional == 0 { // as in most cells
-		return Figures{Observed: c.Exact.Add(c.Observed).Float(), Lower: c.Exact.Add(c.Lower).Float(), Upper: c.Exact.Add(c.Upper).Float()}.final()
+	if a := r.Across; c.Optional == 0 && c.Complete > 0 && c.Missing == 0 { // as in most cells of few sources
+		v := a.withComplete(c, &c.Observed, 0)
+		return Figures{Observed: v, Lower: v, Upper: v}.final()
+	} else if c.Optional == 0 && c.Complete > 0 { // and of many
+		return Figures{
+			Observed: a.withComplete(c, &c.Observed, c.Seen),
+			Lower:    a.withComplete(c, &c.Lower, c.Certain), Upper: a.withComplete(c, &c.Upper, c.Certain),
+		}.final()
 	}
 	u := r.Across.Unrounded(c)
 	f := Figures{Observed: nearest(&u.Observed)}
@@ -214,6 +220,19 @@ func (r Reduction) BareFigures(c *Cell) Figures {
 		f.Lower, f.Upper = nearest(&u.Lower), nearest(&u.Upper)
 	}
 	return f.final()
+}
+
+// withComplete returns the result of a cell's complete sources, of which there are some, and of n others with a combined figure.
+func (a Across) withComplete(c *Cell, others *exact.Sum, n int32) float64 {
+	sources, per := int64(c.Complete+n), int64(1)
+	switch a {
+	case AcrossCount:
+		return float64(sources)
+	case AcrossAvg:
+		per = sources
+	}
+	value, _ := a.combine(c.Exact, c.Complete, *others, n).Over(per)
+	return value
 }
 
 func nearest(f *exact.Fraction) float64 {

@@ -101,19 +101,25 @@ func between(from, to *position, period int64, life, window Span) Counts {
 }
 
 // Counts returns what the holes may hide in a window, at a cost that hardly grows with their number.
-func (t *Timeline) Counts(period int64, life, window Span) Counts {
+func (t *Timeline) Counts(period int64, life, window Span) (c Counts) {
+	t.AddCounts(&c, period, life, window)
+	return c
+}
+
+// AddCounts is Counts in place. A copy would stall on the fresh stores.
+func (t *Timeline) AddCounts(c *Counts, period int64, life, window Span) {
 	var w counting
-	w.period, w.start, w.window = period, life.From, window.Intersect(life)
+	w.period, w.start, w.window, w.Counts = period, life.From, window.Intersect(life), c
 	if w.window.Empty() {
-		return Counts{}
+		return
 	}
 	t.mustHave(w.window)
 	w.forest(t.closed)
 	if t.from < w.window.To {
 		w.hole(t.Tail())
 	}
-	w.Add(w.whole.counts())
-	return w.Counts
+	c.InGaps, c.AtLeast, c.InTail = c.InGaps+w.whole.inGaps, c.AtLeast+w.whole.inGaps, c.InTail+w.whole.inTail
+	c.Gaps, c.Tails = c.Gaps+int64(w.whole.gaps), c.Tails+int64(w.whole.tails)
 }
 
 // counting adds up the holes in a window of a source's life.
@@ -121,7 +127,7 @@ type counting struct {
 	period, start int64
 	window        Span
 	whole         holeSums
-	Counts        // of the others
+	*Counts       // of the others
 }
 
 func (w *counting) hole(h Hole) {

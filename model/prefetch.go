@@ -75,7 +75,7 @@ func (p *Prefetcher[M]) descend(w Span, visit func(f forest, i int)) {
 
 // inside fetches what a node has of a span.
 func (p *Prefetcher[M]) inside(n *holeTree, s Span) {
-	const off = 8 // by which most guesses miss
+	const off = 20 // by which most guesses miss, with a step of the search
 	switch {
 	case n.Gaps != nil:
 		prefetch[M](n.Gaps[max(n.guess(s.From)-off, 0):min(n.guess(s.To)+off, len(n.Gaps))])

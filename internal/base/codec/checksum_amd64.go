@@ -8,7 +8,12 @@ import (
 
 // folds tells whether the processor multiplies 64 bytes at once without carries. A scan checks a million small records
 // a second, and package crc32 has no such kernel for this polynomial.
-var folds = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VPCLMULQDQ && cpu.X86.HasSSE42
+var folds = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VPCLMULQDQ && cpu.X86.HasSSE42
+
+// folded is the bytes that checksumKernel takes at a time.
+//
+//nolint:unused // the assembly reads it
+const folded = 128
 
 //go:noescape
 func checksumKernel(b *byte, n int) uint32
@@ -36,7 +41,7 @@ var wordsOn = func() (table [2 * longestThird]uint32) {
 // beforeZeros has, at i, the remainder that i zero bytes turn into all ones.
 //
 //nolint:unused // the assembly reads it
-var beforeZeros = func() (table [8]uint32) {
+var beforeZeros = func() (table [folded]uint32) {
 	remainder := ^uint32(0)
 	for i := range table {
 		table[i] = remainder

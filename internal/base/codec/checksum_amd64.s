@@ -1,10 +1,16 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// Multiplying the halves of 16 bytes by these moves their remainder 64 bytes on.
-DATA  onwards<>+0(SB)/8, $0x740eef02
-DATA  onwards<>+8(SB)/8, $0x9e4addf8
-GLOBL onwards<>(SB), RODATA|NOPTR, $16
+// ONWARDS takes the two factors that move the remainder of 16 bytes so many words on, in each quarter of a register.
+#define ONWARDS(words, x, z) \
+	VPMOVZXDQ  ·wordsOn+(4*words-4)(SB), x; \
+	VSHUFI64X2 $0, z, z, z
+
+// FOLD moves a remainder on, and adds the bytes that lie there.
+#define FOLD(by, bytes, z) \
+	VPCLMULQDQ $0x10, by, z, Z4; \
+	VPCLMULQDQ $0x01, by, z, z;  \
+	VPTERNLOGD $0x96, bytes, Z4, z
 
 #define QUARTER(i) \
 	VEXTRACTI32X4 $i, Z0, X1; \
@@ -13,53 +19,51 @@ GLOBL onwards<>(SB), RODATA|NOPTR, $16
 	CRC32Q        BX, AX;     \
 	CRC32Q        DX, AX
 
-// REST goes on from the remainder in AX, through CX bytes at SI, and leaves the checksum there.
-#define REST \
-words:                   \
-	CMPQ   CX, $8;         \
-	JB     bytes;          \
-	CRC32Q (SI), AX;       \
-	ADDQ   $8, SI;         \
-	SUBQ   $8, CX;         \
-	JMP    words;          \
-bytes:                   \
-	DECQ   CX;             \
-	JL     done;           \
-	CRC32B (SI), AX;       \
-	INCQ   SI;             \
-	JMP    bytes;          \
-done:                    \
-	NOTL   AX
-
 // func checksumKernel(b *byte, n int) uint32
+//
+// The first bytes go behind zeros, as in thirdsKernel, so that the only branch is that of the loop.
 TEXT ·checksumKernel(SB), NOSPLIT, $0-20
-	MOVQ            b+0(FP), SI
-	MOVQ            n+8(FP), CX
-	MOVL            $-1, AX
-	CMPQ            CX, $128
-	JB              words
-	VBROADCASTI32X4 onwards<>(SB), Z2
-	VMOVD           AX, X0
-	VPXORD          (SI), Z0, Z0
+	MOVQ    b+0(FP), SI
+	MOVQ    n+8(FP), CX
+	LEAQ    (SI)(CX*1), DI
+	NEGL    CX
+	ANDL    $(const_folded-1), CX
+	SUBQ    CX, SI
+	MOVQ    $-1, AX
+	MOVQ    AX, BX
+	SHLQ    CX, BX
+	XORL    DX, DX
+	CMPL    CX, $64
+	CMOVQCS BX, DX
+	CMOVQCS AX, BX
+	KMOVQ   DX, K1
+	KMOVQ   BX, K2
+	LEAQ    ·beforeZeros(SB), DX
+	VMOVD   (DX)(CX*4), X4
+
+	VMOVDQU8.Z (SI), K1, Z0
+	VMOVDQU8.Z 64(SI), K2, Z1
+	VPXORD     Z4, Z0, Z0
+	ONWARDS(16, X2, Z2)
+	ONWARDS(8, X3, Z3)
+	JMP        next
 
 fold:
-	VPCLMULQDQ $0x00, Z2, Z0, Z1
-	VPCLMULQDQ $0x11, Z2, Z0, Z0
-	VPTERNLOGD $0x96, 64(SI), Z1, Z0
-	ADDQ       $64, SI
-	SUBQ       $64, CX
-	CMPQ       CX, $128
-	JAE        fold
-	ADDQ       $64, SI
-	SUBQ       $64, CX
-	XORL       AX, AX
+	FOLD(Z2, (SI), Z0)
+	FOLD(Z2, 64(SI), Z1)
+
+next:
+	ADDQ $const_folded, SI
+	CMPQ SI, DI
+	JB   fold
+	FOLD(Z3, Z1, Z0)
+	XORL AX, AX
 	QUARTER(0)
 	QUARTER(1)
 	QUARTER(2)
 	QUARTER(3)
 	VZEROUPPER
-
-	REST
+	NOTL AX
 	MOVL AX, ret+16(FP)
 	RET
 
@@ -135,6 +139,22 @@ three:
 	CMOVLCC BX, AX
 	JMP     done
 
-	REST
+words:
+	CMPQ   CX, $8
+	JB     bytes
+	CRC32Q (SI), AX
+	ADDQ   $8, SI
+	SUBQ   $8, CX
+	JMP    words
+
+bytes:
+	DECQ   CX
+	JL     done
+	CRC32B (SI), AX
+	INCQ   SI
+	JMP    bytes
+
+done:
+	NOTL AX
 	MOVL AX, ret+16(FP)
 	RET

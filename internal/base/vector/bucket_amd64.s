@@ -139,6 +139,55 @@ turn:                            \
 	JNZ   loop;       \
 	JMP   turn
 
+// The macros from here to WIDE_NEXT are those above in AVX-512, for complete lanes.
+#define WIDE_WHOLE \
+	VADDPD Z12, Z0, Z4; \
+	VPADDQ Z4, Z6, Z6
+
+#define WIDE_CUT \
+	WIDE_WHOLE;         \
+	VSUBPD Z12, Z4, Z4; \
+	VSUBPD Z4, Z0, Z0;  \
+	VADDPD Z15, Z0, Z4; \
+	VPADDQ Z4, Z7, Z7;  \
+	VSUBPD Z15, Z4, Z4; \
+	VPTERNLOGQ $0xf6, Z4, Z0, Z9
+
+#define WIDE_DECIMAL \
+	VMULPD Z15, Z0, Z4; \
+	VADDPD Z12, Z4, Z4; \
+	VPADDQ Z4, Z6, Z6;  \
+	VSUBPD Z12, Z4, Z4; \
+	VDIVPD Z15, Z4, Z4; \
+	VPTERNLOGQ $0xf6, Z4, Z0, Z9
+
+#define WIDE_TURN(turn) \
+	TURN(BucketPage_Complete, turn, halve); \
+	TZCNTQ R10, CX;                         \
+	ANDL   $~7, CX;                         \
+	SHRQ   CX, R10
+
+// EIGHT leaves the lanes that are wanted in K1.
+#define EIGHT \
+	KMOVB     R10, K1;            \
+	VMOVUPD.Z (SI)(CX*8), K1, Z0; \
+	VMOVUPD.Z (DX)(CX*8), K1, Z3; \
+	VADDPD    Z3, Z8, Z8
+
+#define WIDE_NEXT(add, loop, turn) \
+	VMINPD Z10, Z0, K1, Z10; \
+	VMAXPD Z11, Z0, K1, Z11; \
+	add;                     \
+	ADDL   $2, BX;           \
+	ADDQ   $8, CX;           \
+	SHRQ   $8, R10;          \
+	JNZ    loop;             \
+	JMP    turn
+
+#define HALVE(join, y, z) \
+	VEXTRACTF64X4 $1, z, Y0; \
+	join          Y0, y, y
+
 // SETTLE takes the constants, each added BX times, from Y6 and Y7. It leaves in AX which lanes fit below Y1.
 #define SETTLE \
 	VMOVD        BX, X0;              \
@@ -180,6 +229,8 @@ TEXT ·bucketKernel(SB), NOSPLIT, $8-24
 	PAGES
 	VPXOR        Y5, Y5, Y5
 	XORL         BX, BX
+	CMPB         ·hasWide(SB), $0
+	JNE          wide
 	VBROADCASTSD OWN(Bucket_coarse), Y12
 	VBROADCASTSD OWN(Bucket_powers), Y15
 	CMPB         Bucket_by(DI), $const_OfSum
@@ -208,6 +259,46 @@ fourSums:
 fourPicks:
 	FOUR
 	NEXT(DECIMAL, fourPicks, wholePicks)
+
+wide:
+	VBROADCASTSD X10, Z10
+	VBROADCASTSD X11, Z11
+	VBROADCASTSD OWN(Bucket_coarse), Z12
+	VBROADCASTSD OWN(Bucket_powers), Z15
+	CMPB         Bucket_by(DI), $const_OfSum
+	JEQ          wideSums
+	JA           widePicks
+	VBROADCASTSD OWN(Bucket_fine), Z15
+	VBROADCASTSD Bucket_power(DI), Z14
+	WIDE_TURN(wideMeans)
+
+eightMeans:
+	EIGHT
+	VMULPD      Z14, Z3, Z3
+	VMOVAPD     Z0, Z1
+	VDIVPD.Z    Z3, Z0, K1, Z0
+	VFMSUB231PD Z3, Z0, Z1
+	VORPD       Z1, Z5, Z5
+	WIDE_NEXT(WIDE_CUT, eightMeans, wideMeans)
+	WIDE_TURN(wideSums)
+
+eightSums:
+	EIGHT
+	WIDE_NEXT(WIDE_WHOLE, eightSums, wideSums)
+	WIDE_TURN(widePicks)
+
+eightPicks:
+	EIGHT
+	WIDE_NEXT(WIDE_DECIMAL, eightPicks, widePicks)
+
+halve:
+	HALVE(VORPD, Y5, Z5)
+	HALVE(VPADDQ, Y6, Z6)
+	HALVE(VPADDQ, Y7, Z7)
+	HALVE(VADDPD, Y8, Z8)
+	HALVE(VORPD, Y9, Z9)
+	HALVE(VMINPD, Y10, Z10)
+	HALVE(VMAXPD, Y11, Z11)
 
 across:
 	VBROADCASTSD OWN(Bucket_most), Y1

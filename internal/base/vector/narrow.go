@@ -3,6 +3,7 @@ package vector
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
 )
 
 // NarrowRow is a [Row] of heights up to MaxNarrow, as most are. A vector holds twice as many of those.
@@ -75,6 +76,8 @@ func (t *Tile) NarrowHeightsBack(dst *[TileRows]NarrowRow, from int, last *Narro
 func (t *Tile) layNarrow(from, to int) (stride int) {
 	stride = t.lanes
 	switch dst := t.narrow[from*stride : to*stride]; {
+	case accelerated && len(t.words) > 0: // such a processor has the file's byte order
+		copy(unsafe.Slice((*byte)(unsafe.Pointer(&dst[0])), 2*len(dst)), t.words[2*from*stride:])
 	case len(t.words) > 0:
 		for i := range dst {
 			dst[i] = binary.LittleEndian.Uint16(t.words[2*(from*stride+i):])

@@ -32,6 +32,9 @@ func (s *Sweep) To(t *Tile, row int, first, last uint64, to, rest *Tally) (prese
 	}
 	s.Row = row
 	_ = t.narrow[(row+1)*t.stride]
+	if accelerated && hasWide {
+		return wideSweepKernel(s, to, rest, &t.narrow[next*t.stride], 2*step*t.stride, rows, first, last)
+	}
 	if accelerated {
 		return sweepKernel(s, to, rest, &t.narrow[next*t.stride], 2*step*t.stride, rows, first, last)
 	}

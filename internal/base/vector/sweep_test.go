@@ -1,6 +1,8 @@
 package vector
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -39,4 +41,24 @@ func TestSweepsTallyAsStoredRowsDo(t *testing.T) {
 			}
 		}
 	})
+}
+
+// BenchmarkSweep passes half a tile, as for an edge at a random time, and pours the tally.
+func BenchmarkSweep(b *testing.B) {
+	for way := range eachWay {
+		tile, s := &Tile{stride: Lanes}, &Sweep{Low: true}
+		var own, rest Tally
+		b.Run(fmt.Sprint("sweep/", way), func(b *testing.B) {
+			for b.Loop() {
+				s.Row = -1
+				s.To(tile, TileRows/2, 0, math.MaxUint32, &own, &rest)
+			}
+		})
+		counts, values, scaling := make([]float64, 2*Lanes), make([]float64, 2*Lanes), &Scaling{Factor: 1}
+		b.Run(fmt.Sprint("pour/", way), func(b *testing.B) {
+			for b.Loop() {
+				own.Pour(Sum, counts[3:][:Lanes-4], values[3:], 4, scaling)
+			}
+		})
+	}
 }

@@ -138,6 +138,8 @@ func Above(r *Row, limit int32) (lanes uint64) {
 type Scaling struct {
 	Bases         [Lanes + 3]float64
 	Factor, Power float64
+	// Ahead is how many numbers after those of one [Tally.Pour] the next are likely to lie.
+	Ahead int
 }
 
 // SetBases takes the bases of some lanes, which are below 2⁵¹ in size, and squeezes them. Given their greatest heights, it returns a size that
@@ -165,6 +167,9 @@ func (t *Tally) Pour(by Combiner, counts, values []float64, first int, s *Scalin
 	n := len(counts)
 	_, _ = t.Count[first+n-1], counts[:n+3]
 	switch {
+	case accelerated && hasWide:
+		widePourKernel(&counts[0], firstOf(values, n), t, s, first, n, by)
+		return
 	case accelerated && values == nil:
 		pourCountsKernel(&counts[0], &t.Count[first], n)
 		return
@@ -185,28 +190,40 @@ func (t *Tally) Pour(by Combiner, counts, values []float64, first int, s *Scalin
 	}
 }
 
-// Lists is N lists of each kind, as [Tally.AddCounts] and [Tally.AddFigures] take them. The sums may be nil.
-type Lists struct {
-	Absent, Sums   []byte
-	N, Lanes, Rows int
+// firstOf returns the first of n values, or nil for none.
+func firstOf(values []float64, n int) *float64 {
+	if values == nil {
+		return nil
+	}
+	return &values[:n][0]
 }
 
-// Pour is [Tally.Pour] for the first n lanes of each list. Their counts and values lie some stride apart, and need room for whole blocks.
-func (l Lists) Pour(counts, values []float64, n, stride int, s *Scaling) {
-	if last := (l.N-1)*stride + padded(n) - 1; accelerated {
+// Lists is N lists of each kind, as [Tally.AddCounts] and [Tally.AddFigures] take them. The figures may be nil.
+type Lists struct {
+	Absent, Figures []byte
+	N, Lanes, Rows  int
+	By              Combiner
+}
+
+// Pour is [Tally.Pour] for the lanes of each list from one to before another. Their counts and values lie some stride apart,
+// and begin and end with whole blocks of lanes.
+func (l Lists) Pour(counts, values []float64, first, end, stride int, s *Scaling) {
+	skipped := first &^ (Block - 1)
+	if last := (l.N-1)*stride + padded(end) - skipped - 1; accelerated {
 		_, _, _ = counts[last], values[last], l.Absent[:len(l.Absent)+Overrun]
 		var wanted Row
-		RaiseLanes(&wanted, 1<<n-1, -1)
-		pourListsKernel(&l, &counts[0], &values[0], n, stride, s, &wanted)
+		RaiseLanes(&wanted, 1<<end-1<<first, -1)
+		pourListsKernel(&l, &counts[0], &values[0], skipped, end, stride, s, &wanted)
 		return
 	}
 	for i := range l.N {
 		var t Tally
 		var own []float64
+		at := i*stride + first - skipped
 		l.Absent = t.AddCounts(l.Absent, 1, l.Lanes, l.Rows)
-		if l.Sums != nil {
-			l.Sums, own = t.AddFigures(Sum, l.Sums, 1, l.Lanes), values[i*stride:]
+		if l.Figures != nil {
+			l.Figures, own = t.AddFigures(l.By, l.Figures, 1, l.Lanes), values[at:]
 		}
-		t.Pour(Sum, counts[i*stride:][:n], own, 0, s)
+		t.Pour(l.By, counts[at:][:end-first], own, first, s)
 	}
 }

@@ -49,4 +49,4 @@ func latestKernel(times *int64, values *float64, l *Latest, s *Scaling, first in
 func basesKernel(dst *float64, bases *[Lanes]int64, greatest *Row, lanes uint64) float64
 
 //go:noescape
-func pourListsKernel(l *Lists, counts, values *float64, n, stride int, s *Scaling, wanted *Row)
+func pourListsKernel(l *Lists, counts, values *float64, first, end, stride int, s *Scaling, wanted *Row)

@@ -629,7 +629,10 @@ loop:
 	MOVQ         blocks-24(SP), AX;           \
 	IMULQ        width, AX;                   \
 	ADDQ         at, AX;                      \
-	MOVQ         AX, list
+	MOVQ         AX, list;                    \
+	MOVQ         skipped-32(SP), AX;          \
+	IMULQ        width, AX;                   \
+	ADDQ         AX, at
 
 #define NUMBERS(at, width, half, bytes, shifts, mask) \
 	VMOVDQU     (at), X4;                 \
@@ -655,8 +658,21 @@ loop:
 	VFMADD213PD at(DX)(AX*8), Y13, sums;    \
 	VMOVUPD     sums, at(DX)(AX*8)
 
-// func pourListsKernel(l *Lists, counts, values *float64, n, stride int, s *Scaling, wanted *Row)
-TEXT ·pourListsKernel(SB), NOSPLIT, $24-56
+// PICKED turns some heights into their values, but for the division.
+#define PICKED(at, heights) \
+	VADDPD at(BX)(AX*8), heights, heights; \
+	VMULPD Y13, heights, heights
+
+#define POUR_PICKS(pick, at, counts, values) \
+	VPXOR     Y4, Y4, Y4;             \
+	VCMPPD    $4, Y4, counts, counts; \
+	VMOVUPD   at(DX)(AX*8), Y4;       \
+	pick      Y4, values, values;     \
+	VBLENDVPD counts, values, Y4, Y4; \
+	VMOVUPD   Y4, at(DX)(AX*8)
+
+// func pourListsKernel(l *Lists, counts, values *float64, first, end, stride int, s *Scaling, wanted *Row)
+TEXT ·pourListsKernel(SB), NOSPLIT, $32-64
 	MOVQ         l+0(FP), SI
 	MOVQ         Lists_Absent(SI), AX
 	MOVQ         AX, absent-8(SP)
@@ -666,22 +682,35 @@ TEXT ·pourListsKernel(SB), NOSPLIT, $24-56
 	MOVQ         AX, blocks-24(SP)
 	MOVQ         Lists_N(SI), CX
 	VPBROADCASTD Lists_Rows(SI), Y14
-	MOVQ         Lists_Sums(SI), SI
-	MOVQ         SI, sums-16(SP)
+	MOVQ         Lists_Figures(SI), AX
+	MOVQ         AX, figures-16(SP)
+	MOVBQZX      Lists_By(SI), SI        // or -1 without figures
+	TESTQ        AX, AX
+	JNZ          begin
+	MOVQ         $-1, SI
+
+begin:
+	MOVQ         first+24(FP), AX
 	MOVQ         counts+8(FP), DI
 	MOVQ         values+16(FP), DX
-	MOVQ         s+40(FP), BX
-	MOVQ         wanted+48(FP), R14
+	SHLQ         $3, AX
+	SUBQ         AX, DI
+	SUBQ         AX, DX
+	SHRQ         $6, AX
+	MOVQ         AX, skipped-32(SP)
+	MOVQ         s+48(FP), BX
+	MOVQ         wanted+56(FP), R14
 	VBROADCASTSD Scaling_Factor(BX), Y13
+	VBROADCASTSD Scaling_Power(BX), Y6
 
 list:
 	OPEN(absent-8(SP), R8, R9, R10, Y7, Y8, Y9)
 	TESTQ SI, SI
-	JZ    opened
-	OPEN(sums-16(SP), R11, R12, R13, Y10, Y11, Y12)
+	JS    opened
+	OPEN(figures-16(SP), R11, R12, R13, Y10, Y11, Y12)
 
 opened:
-	XORL AX, AX
+	MOVQ first+24(FP), AX
 
 block:
 	NUMBERS(R8, R9, R10, Y7, Y8, Y9)
@@ -690,20 +719,42 @@ block:
 	POUR_COUNTS(0, Y0)
 	POUR_COUNTS(32, Y1)
 	TESTQ  SI, SI
-	JZ     poured
+	JS     poured
 	NUMBERS(R11, R12, R13, Y10, Y11, Y12)
 	FLOATS(Y2, Y3)
+	CMPQ   SI, $const_Sum
+	JNE    picks
 	POUR_SUMS(0, Y0, Y2)
 	POUR_SUMS(32, Y1, Y3)
 
 poured:
 	ADDQ $const_Block, AX
-	CMPQ AX, n+24(FP)
+	CMPQ AX, end+32(FP)
 	JL   block
-	MOVQ stride+32(FP), AX
+	MOVQ stride+40(FP), AX
 	LEAQ (DI)(AX*8), DI
 	LEAQ (DX)(AX*8), DX
 	DECQ CX
 	JNZ  list
 	VZEROUPPER
 	RET
+
+picks:
+	PICKED(0, Y2)
+	PICKED(32, Y3)
+	CMPL   (Scaling_Power+4)(BX), $(ONE>>32) // no other power of ten begins so
+	JEQ    whole
+	VDIVPD Y6, Y2, Y2
+	VDIVPD Y6, Y3, Y3
+
+whole:
+	CMPQ SI, $const_Least
+	JEQ  lesser
+	POUR_PICKS(VMAXPD, 0, Y0, Y2)
+	POUR_PICKS(VMAXPD, 32, Y1, Y3)
+	JMP  poured
+
+lesser:
+	POUR_PICKS(VMINPD, 0, Y0, Y2)
+	POUR_PICKS(VMINPD, 32, Y1, Y3)
+	JMP poured

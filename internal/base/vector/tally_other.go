@@ -20,4 +20,6 @@ func latestKernel(*int64, *float64, *Latest, *Scaling, int, uint64)       { pani
 
 func basesKernel(*float64, *[Lanes]int64, *Row, uint64) float64 { panic("no kernel") }
 
-func pourListsKernel(*Lists, *float64, *float64, int, int, *Scaling, *Row) { panic("no kernel") }
+func pourListsKernel(*Lists, *float64, *float64, int, int, int, *Scaling, *Row) {
+	panic("no kernel")
+}

@@ -66,22 +66,22 @@ func TestTalliesHaveTwins(t *testing.T) {
 
 func TestPouredListsHaveTwins(t *testing.T) {
 	expectTwins(t, func(r *rand.Rand) []any {
-		l := Lists{N: 1 + r.IntN(4), Lanes: 1 + r.IntN(Lanes), Rows: 120}
-		s := Scaling{Factor: float64(1 + r.IntN(9))}
+		l := Lists{N: 1 + r.IntN(4), Lanes: 1 + r.IntN(Lanes), Rows: 120, By: Combiner(r.IntN(3))}
+		s := Scaling{Factor: float64(1 + r.IntN(9)), Power: math.Pow10(r.IntN(3))}
 		for range l.N {
 			var absent, sums Row
 			most := int32(1) << r.IntN(31)
 			for lane := range l.Lanes {
 				absent[lane], sums[lane], s.Bases[lane] = r.Int32N(min(most, 121)), r.Int32N(most), float64(r.IntN(2000)-1000)
 			}
-			l.Absent, l.Sums = AppendLanes(l.Absent, absent[:l.Lanes]), AppendLanes(l.Sums, sums[:l.Lanes])
+			l.Absent, l.Figures = AppendLanes(l.Absent, absent[:l.Lanes]), AppendLanes(l.Figures, sums[:l.Lanes])
 		}
-		l.Absent, l.Sums = slices.Grow(l.Absent, Overrun), slices.Grow(l.Sums, Overrun)
+		l.Absent, l.Figures = slices.Grow(l.Absent, Overrun), slices.Grow(l.Figures, Overrun)
 		if r.IntN(3) == 0 {
-			l.Sums = nil
+			l.Figures = nil
 		}
 		counts, values, n := slices.Repeat([]float64{3}, 5*Lanes), slices.Repeat([]float64{5}, 5*Lanes), 1+r.IntN(l.Lanes)
-		l.Pour(counts, values, n, n+r.IntN(9), &s)
+		l.Pour(counts, values, r.IntN(n), n, n+r.IntN(9), &s)
 		return []any{counts, values}
 	})
 }

@@ -17,3 +17,11 @@ func wideSumRowsKernel(t, rest *Tally, rows *Row, n int, lanes uint64)
 
 //go:noescape
 func widePickRowsKernel(t *Tally, rows *Row, n int, lanes uint64, least bool)
+
+//go:noescape
+func wideSweepKernel(s *Sweep, t, rest *Tally, changes *uint16, stride, rows int, first, last uint64) uint64
+
+// widePourKernel is pourKernel, and takes only the counts if the values are nil.
+//
+//go:noescape
+func widePourKernel(counts, values *float64, t *Tally, s *Scaling, first, n int, by Combiner)

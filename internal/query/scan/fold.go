@@ -35,6 +35,7 @@ type folder struct {
 	// listed has, for each bucket, those of the holed sources whose figures are still to be added.
 	listed  [][]irregularLane
 	spans   []model.Span
+	runs    []irregularRun // of the batch, by column
 	lanes   bucketLanes
 	members []rowSources
 }
@@ -99,6 +100,7 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 	if f.seams.terms == nil && f.allSilent(f.sources[first:first+len(rows)], rows) {
 		return nil
 	}
+	f.survey(f.sources[first : first+len(rows)])
 	if err := f.reader.Fold(&f.table, first, first+len(rows), f.panes.edges, stats[f.Over]); err != nil {
 		return err
 	}
@@ -116,16 +118,17 @@ func (f *folder) addColumns(b *tile.Buckets, first int, rows []uint8) error {
 	f.members = f.members[:0]
 	l := &f.lanes
 	l.begin(b, sources, f.Over, f.table.Period, f.grid.Width)
+	f.prefetchRuns(sources)
+	runs := f.runs
 	for column, row := range rows {
-		if column%tile.Lanes == 0 {
-			for i := column; i < min(column+tile.Lanes, len(rows)); i++ {
-				f.fetcher.Add(sources[i].Timeline)
-			}
-			f.fetcher.FetchIrregular(f.grid.Span, f.counting)
+		n := 0
+		for n < len(runs) && runs[n].column == column {
+			n++
 		}
-		if err := f.addIrregular(first+column, column, row, b); err != nil {
+		if err := f.addIrregular(first+column, column, row, b, runs[:n]); err != nil {
 			return err
 		}
+		runs = runs[n:]
 		if f.counting {
 			f.count(&sources[column])
 		}

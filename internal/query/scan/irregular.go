@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -8,10 +9,65 @@ import (
 // Where a source is not regular, its stored readings do not tell what is missing. Its holes are then shared
 // out among the buckets, and it is added by itself to those that they touch.
 
-// addIrregular does that for the source with some index, and notes the buckets in which it is not regular.
-func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets) (err error) {
-	s, g := &f.sources[index], &f.grid
-	ownFirst, ownEnd := 0, g.Buckets
+// irregularRun is the buckets from first to end-1, in which the source of a column need not be regular.
+type irregularRun struct{ column, first, end int }
+
+// survey lists the irregular runs of a batch, and counts its holes. It comes before the readings are folded, which push the
+// timelines out of the core's cache. A source that is irregular throughout is counted when its holes are spread.
+func (f *folder) survey(sources []source) {
+	f.runs = f.runs[:0]
+	for column := range sources {
+		if column%tile.Lanes == 0 {
+			for i := column; i < min(column+tile.Lanes, len(sources)); i++ {
+				f.fetcher.Add(sources[i].Timeline)
+			}
+			f.fetcher.FetchIrregular(f.grid.Span, f.counting)
+		}
+		s, before := &sources[column], len(f.runs)
+		if !s.Plain() {
+			continue
+		}
+		f.listRuns(s, column)
+		if f.counting && (len(f.runs) == before || f.runs[before] != irregularRun{column, 0, f.grid.Buckets}) {
+			f.count(s)
+		}
+	}
+}
+
+func (f *folder) listRuns(s *source, column int) {
+	f.spans = s.Timeline.Irregular(f.spans[:0], s.life(), f.grid.Span)
+	for _, span := range f.spans {
+		if span.Empty() {
+			continue
+		}
+		first, end := f.grid.Overlapping(span)
+		if n := len(f.runs); n > 0 && f.runs[n-1].column == column && first <= f.runs[n-1].end {
+			f.runs[n-1].end = max(f.runs[n-1].end, end)
+		} else if first < end {
+			f.runs = append(f.runs, irregularRun{column, first, end})
+		}
+	}
+}
+
+// prefetchRuns asks memory for the holes of the batch's sources that have irregular runs.
+func (f *folder) prefetchRuns(sources []source) {
+	for i, run := range f.runs {
+		if i == 0 || run.column != f.runs[i-1].column {
+			vector.PrefetchAt(sources[run.column].Timeline)
+		}
+	}
+	for i, run := range f.runs {
+		if i == 0 || run.column != f.runs[i-1].column {
+			f.fetcher.Add(sources[run.column].Timeline)
+		}
+	}
+	f.fetcher.FetchIrregular(f.grid.Span, false)
+}
+
+// addIrregular adds the source with some index to the buckets of its runs that its holes touch.
+func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets, runs []irregularRun) (err error) {
+	s := &f.sources[index]
+	ownFirst, ownEnd := 0, f.grid.Buckets
 	if f.seams.terms != nil {
 		ownFirst, ownEnd, err = f.takeSeams(index, column, row, b)
 		if err != nil || ownFirst == ownEnd {
@@ -25,21 +81,9 @@ func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets) (er
 		f.addHoled(index, column, row, b, ownFirst, ownEnd)
 		return nil
 	}
-	f.spans = s.Timeline.Irregular(f.spans[:0], s.life(), g.Span)
-	first, end := 0, 0
-	for _, span := range f.spans {
-		from, to := g.Overlapping(span)
-		from, to = max(from, ownFirst), min(to, ownEnd)
-		if from >= to {
-			continue
-		}
-		if from > end {
-			f.addHoled(index, column, row, b, first, end)
-			first = from
-		}
-		end = max(end, to)
+	for _, run := range runs {
+		f.addHoled(index, column, row, b, max(run.first, ownFirst), min(run.end, ownEnd))
 	}
-	f.addHoled(index, column, row, b, first, end)
 	return nil
 }
 
@@ -52,7 +96,7 @@ const (
 
 // addHoled adds the source with some index to those of the buckets from first to end-1 that its holes touch.
 func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, end int) {
-	if first == end {
+	if first >= end {
 		return
 	}
 	s, g, t := &f.sources[index], &f.grid, &f.touched

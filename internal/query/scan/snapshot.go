@@ -79,7 +79,8 @@ func (f *snapshot) prefetch(sources []source, window model.Span, between bool) {
 // count returns what a source's holes may hide in the snapshot's span.
 func (f *snapshot) count(s *source) *model.Counts {
 	if !s.counted {
-		s.counts, s.counted = s.Timeline.Counts(s.Period, s.life(), f.span), true
+		s.counts, s.counted = model.Counts{}, true
+		s.Timeline.AddCounts(&s.counts, s.Period, s.life(), f.span)
 	}
 	return &s.counts
 }

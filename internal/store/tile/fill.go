@@ -41,6 +41,9 @@ type placing struct {
 // strip is some squeezed lanes whose columns follow one another.
 type strip struct{ first, n, column int }
 
+// fewStrips is the most that are quicker each by itself, through all blocks.
+const fewStrips = 4
+
 // AddGroup adds each lane of a group to its column, unless that is -1. Last is quickest if the newest days come first.
 func (t *Table) AddGroup(g *dayfile.Group, columns []int16) error {
 	f := t.fill()
@@ -108,7 +111,7 @@ func (t *Table) fill() *filler {
 	if t.filler == nil {
 		t.filler = new(filler)
 	}
-	t.filler.table = t
+	t.filler.table, t.filler.scaling.Ahead = t, t.Stride
 	return t.filler
 }
 
@@ -235,17 +238,20 @@ func (f *filler) pour(bucket int, t *total, end cut) {
 
 func (f *filler) pourBlocks(bucket int, blocks stretch) bool {
 	s, t := &f.group, f.table
-	if f.sheet != sheet(s) || f.squeezed != 0 || len(f.strips) > 1 || f.stat != Count && (f.stat != Sum || !f.inFloats) {
+	if f.sheet != sheet(s) || f.squeezed != 0 || len(f.strips) > fewStrips || f.stat == Last || f.stat == Sum && !f.inFloats {
 		return false
 	}
-	at := bucket*t.Stride + f.strips[0].column
-	lists := vector.Lists{N: blocks.to - blocks.from, Lanes: s.page.Lanes, Rows: s.blockRows}
-	if f.stat == Sum && s.load(&s.figures, dayfile.Sums) {
-		lists.Sums = s.figures.from(blocks.from)
+	lists := vector.Lists{N: blocks.to - blocks.from, Lanes: s.page.Lanes, Rows: s.blockRows, By: combiners[f.stat]}
+	if f.stat != Count && s.load(&s.figures, figureOf[f.stat]) {
+		lists.Figures = s.figures.from(blocks.from)
 	}
-	if s.load(&s.counts, dayfile.Absent) {
-		lists.Absent = s.counts.from(blocks.from)
-		lists.Pour(t.Count[at:], t.Value[at:], f.strips[0].n, t.Stride, &f.scaling)
+	if !s.load(&s.counts, dayfile.Absent) {
+		return true
+	}
+	lists.Absent = s.counts.from(blocks.from)
+	for _, own := range f.strips {
+		at := margin + bucket*t.Stride + own.column - own.first%vector.Block
+		lists.Pour(t.counts[at:], t.values[at:], own.first, own.first+own.n, t.Stride, &f.scaling)
 	}
 	return true
 }
