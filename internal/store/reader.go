@@ -142,7 +142,10 @@ func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error 
 		r.sources = append(r.sources, src)
 	}
 	s.readers.Add(1)
-	from, to := overlapping(s.parts, span)
+	var from, to int
+	if len(ids) > 0 || !span.Empty() { // else the reader only asks about the shard
+		from, to = overlapping(s.parts, span)
+	}
 	r.shard, r.horizon, r.parts, r.loader = s, s.recalled(s.horizon), s.parts[from:to], s.shelf.loader()
 	retain(r.parts)
 	return nil

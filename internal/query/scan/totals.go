@@ -34,7 +34,7 @@ func (s *scan) divideTotals(keeper *totals.Keeper, idleCores int) (total time.Du
 	if !s.mayUseTotals() {
 		return 0
 	}
-	var sheaves []sheaf
+	sheaves := make([]sheaf, 0, len(s.Selected))
 	var left []catalog.Selected
 	for i := range s.Selected {
 		rest := s.Selected[i]
@@ -114,9 +114,12 @@ func (s *scan) runTotals(ctx context.Context, t *task, w *worker) error {
 	var sum subanswer.Totals
 	for rest := t.sheaves; len(rest) > 0; {
 		g, share := rest[0].group, &w.share
-		share.Reset(s.Grid, s.LevelReduction(), &s.levelStretch(g, 0).walked)
+		share.ResetCells(s.Grid, s.LevelReduction(), &s.levelStretch(g, 0).walked)
 		finish := g.tasks == 1 && s.finishes(g, &s.Grid) && !s.CellsOnly
 		for ; len(rest) > 0 && rest[0].group == g; rest = rest[1:] {
+			for before := 1; before <= totals.Ahead && before < len(rest); before++ {
+				rest[before].Prepare(s.summed, before)
+			}
 			served, err := s.addSheaf(ctx, w, &rest[0], &sum)
 			if err != nil {
 				return err
@@ -171,6 +174,7 @@ func (s *scan) addSheaf(ctx context.Context, w *worker, own *sheaf, sum *subansw
 func (s *scan) readSheaf(ctx context.Context, w *worker, own *sheaf, done func()) error {
 	defer func() { w.levels.merger.Budget.Memory = s.Memory }()
 	return s.withLevels(ctx, own.shard, own.Roster.Sources(nil, own.Lanes), w, func() error {
+		w.share.ProvideAreas()
 		shares := []level.Share{w.share}
 		err := w.levels.Add(ctx, shares, func(int) int { return 0 })
 		w.share = shares[0]

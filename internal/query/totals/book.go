@@ -6,7 +6,6 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
@@ -34,7 +33,6 @@ type book struct {
 	follower *view.Follower
 	// version rises whenever changes are taken from the follower.
 	version uint64
-	days    [bookDays]entry // by the remainder of the day's number
 	// recorded covers the days of the records.
 	recorded model.Span
 	// limits has, for each lane, the limits that still hold, and broken the lanes that have broken one.
@@ -43,6 +41,10 @@ type book struct {
 	// redeclared tells that the limits are yet to be read for the roster.
 	redeclared bool
 	closed     bool
+	// Only the latch's holder changes these. They go by the remainder of the number of the bundle, or of the day.
+	bundles [bookDays/bundleDays + 2]atomic.Pointer[bundle]
+	newest  [bookDays]atomic.Pointer[record] // those of the entries, for a look without the latch
+	days    [bookDays]entry
 }
 
 // bookDays is the most days that a range touches, with the one that a hold reaches into it from.
@@ -57,6 +59,10 @@ type entry struct {
 }
 
 func (b *book) entryOf(midnight int64) *entry { return &b.days[uint64(midnight)/model.Day%bookDays] }
+
+func (b *book) newestOf(midnight int64) *atomic.Pointer[record] {
+	return &b.newest[uint64(midnight)/model.Day%bookDays]
+}
 
 // lookUp returns the entry that has the record of some lanes in a day, or nil.
 func (b *book) lookUp(midnight int64, lanes Lanes) *entry {
@@ -88,14 +94,24 @@ func (b *book) set(r *record) {
 		b.filled.Store(nil)
 	}
 	b.keeper.bytes.Add(r.bytes() - e.bytes())
+	b.replace(e, r.midnight, r)
 	*e, b.recorded = entry{r.lanes, r.midnight, r, b.keeper.now()}, hull(b.recorded, r.day())
 }
 
 // drop takes an entry's record away. It is loaded or derived again when a question needs it.
 func (b *book) drop(e *entry) {
 	b.keeper.bytes.Add(-e.bytes())
+	b.replace(e, e.day, nil)
 	*e = entry{}
 	b.filled.Store(nil)
+}
+
+// replace comes before an entry gets the record of a day, or nil.
+func (b *book) replace(e *entry, midnight int64, r *record) {
+	if e.record != nil {
+		b.bundleOf(e.day).Store(nil)
+	}
+	b.newestOf(midnight).Store(r)
 }
 
 // hull returns the shortest span that covers two, of which either may be empty.
@@ -145,8 +161,10 @@ type state struct {
 	// reached has the days of a question, after the day before if a hold reaches into that, and records has only the first.
 	// A record is nil if none of the lanes is alive in its day.
 	reached, records []*record
-	broken           Lanes
-	version          uint64
+	// bundles has, for each day that is reached, the bundle that begins with it and lies inside the question's range, or nil.
+	bundles []*bundle
+	broken  Lanes
+	version uint64
 	// whole tells that a question adds up all the lanes, so that the totals of whole hours serve it.
 	whole bool
 }
@@ -255,12 +273,21 @@ func (b *book) noteFilled(days model.Span) {
 
 // look gives a state the records that the book has, and returns how many it lacks.
 func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking int) {
-	b.prefetch(days)
-	st.reached = st.reached[:0]
+	b.roster.prefetchRecords(days)
+	st.reached, st.bundles = st.reached[:0], zeroed(st.bundles, int(days.Length()/model.Day))
+	inBundles := b.roster.bundled(days)
 	var alive Lanes
 	for midnight, until := days.From, days.From; midnight < days.To; midnight += model.Day {
 		if midnight >= until {
 			alive, until = both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day})), b.roster.livesChangeAfter(midnight)
+		}
+		if midnight%bundleLength == 0 && inBundles.Contains(midnight) && until >= midnight+bundleLength && !isEmpty(alive) {
+			u := b.useBundle(midnight, alive, now)
+			if u != nil {
+				st.bundles[len(st.reached)] = u
+				st.reached, midnight = append(st.reached, u.records[:]...), midnight+bundleLength-model.Day
+				continue
+			}
 		}
 		var r *record
 		if !isEmpty(alive) {
@@ -274,19 +301,6 @@ func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking
 		st.reached = append(st.reached, r)
 	}
 	return lacking
-}
-
-// prefetch asks memory for the records of some days all at once, and then for their places.
-func (b *book) prefetch(days model.Span) {
-	for midnight := days.From; midnight < days.To; midnight += model.Day {
-		vector.PrefetchAt(b.entryOf(midnight).record)
-	}
-	for midnight := days.From; midnight < days.To; midnight += model.Day {
-		r := b.entryOf(midnight).record
-		if r != nil {
-			vector.PrefetchAt(r.place)
-		}
-	}
 }
 
 // derive makes the first records that a state lacks, from the maker's snapshot.

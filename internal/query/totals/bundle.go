@@ -1,7 +1,7 @@
 package totals
 
 import (
-	"encoding/binary"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -9,74 +9,188 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Reports on months would mostly wait for memory to bring the counts of each day. So every few days have theirs added up once.
+// A question about months would mostly wait for memory to bring each day's record. So a book gathers what such a question needs of
+// every few days in one place. It drops that as soon as any of their records is replaced.
 
 // bundleDays is how many days that is. The number of the first is a multiple of it.
-const bundleDays = 8
+const bundleDays, bundleLength = 8, 8 * model.Day
 
-// bundle adds up the counts of consecutive records with the same lanes. The first keeps it. It names the records and does not
-// hold them, so it is simply of no use once any has been replaced.
+// bundle is consecutive records that have the same lanes.
 type bundle struct {
-	of     [bundleDays]uint64
-	counts []byte // as codes of four bytes
+	midnight int64
+	lanes    Lanes
+	records  [bundleDays]*record
+	// shelf is the file of all those that are stored, if any is.
+	shelf *shelf
+	outline
+	// used is the last use that the book's entries have been told of. The book's latch guards it.
+	used int64
+	// trustedUntil is no later than that of any record's block, for the kinds in wholeBlocks.
+	trustedUntil [slotsBlock + 1]atomic.Int64
+	sums         atomic.Pointer[bundleSums]
 }
 
-// bundling is what a record keeps for bundles.
-type bundling struct {
-	serial atomic.Uint64 // 0 until a bundle has named it
-	bundle atomic.Pointer[bundle]
+// outline is what a question must know of some records before it reads any.
+type outline struct {
+	extent
+	sparse, blind Lanes
 }
 
-var serials atomic.Uint64
+// add takes in the outline of other days.
+func (o *outline) add(other outline) {
+	switch {
+	case o.lanes == 0:
+		o.extent = other.extent
+	case o.scale == other.scale:
+		o.size = max(o.size, other.size)
+	default:
+		finest := o.finest(other.scale)
+		o.scale, o.size = finest, max(o.size*o.in(finest), other.size*other.in(finest))
+	}
+	o.lanes, o.sparse, o.blind = max(o.lanes, other.lanes), Either(o.sparse, other.sparse), Either(o.blind, other.blind)
+}
 
-func (r *record) beginsBundle() bool { return r != nil && r.midnight%(bundleDays*model.Day) == 0 }
+func (r *record) outline() outline {
+	return outline{extent{r.scale, max(r.size+2*r.depth, 1), int64(len(r.laneOf))}, r.sparse, r.blind}
+}
 
-// bundleBytes returns the memory that a record's bundle may take.
+// outline returns that of all the days that a state reaches.
+func (st *state) outline() (all outline) {
+	for day := 0; day < len(st.reached); day++ {
+		if st.bundles[day] != nil {
+			all.add(st.bundles[day].outline)
+			day += bundleDays - 1
+		} else if st.reached[day] != nil {
+			all.add(st.reached[day].outline())
+		}
+	}
+	return all
+}
+
+// bundleSums is what a bundle's records have in their blocks of figures.
+type bundleSums struct {
+	days [bundleDays]dayTotal
+	// counts adds up those of the records. It is nil if a count of so many slots might not fit.
+	counts []uint16
+}
+
+// dayTotal is the sums of a whole record, in its scale.
+type dayTotal struct {
+	sums
+	scale
+}
+
+// summed returns the sums of a bundle whose blocks of figures have been checked.
+func (u *bundle) summed(p pace) *bundleSums {
+	made := u.sums.Load()
+	if made != nil {
+		return made
+	}
+	made = new(bundleSums)
+	if bundleLength/p.period <= math.MaxUint16 {
+		made.counts = make([]uint16, len(u.records[0].counts))
+	}
+	for day, r := range u.records {
+		made.days[day] = dayTotal{r.hours[dayHours].before, r.scale}
+		for i := range made.counts {
+			made.counts[i] += r.counts[i]
+		}
+	}
+	u.sums.Store(made)
+	return made
+}
+
+// isTrusted tells whether the records' blocks of some kind need no check yet.
+func (u *bundle) isTrusted(kind int, now int64) bool {
+	if u.trustedUntil[kind].Load() > now {
+		return true
+	}
+	until := int64(math.MaxInt64)
+	for _, r := range u.records {
+		if r.place != nil && r.place.blocks[kind].size > 0 {
+			until = min(until, r.place.blocks[kind].trustedUntil.Load())
+		}
+	}
+	u.trustedUntil[kind].Store(until)
+	return until > now
+}
+
+// bundleBytes returns the memory that the bundle which begins with a record may take.
 func (r *record) bundleBytes() int {
-	if !r.beginsBundle() {
+	if r.midnight%bundleLength != 0 {
 		return 0
 	}
-	return 8*bundleDays + 4*len(r.counts)
+	return sizeOf[bundle]() + sizeOf[bundleSums]() + 2*len(r.counts)
 }
 
-// bundled returns the counts of the bundle with which some consecutive records begin, or nil unless that lies inside a span.
-func bundled(records []*record, span model.Span) []byte {
-	first := records[0]
-	if !first.beginsBundle() || span.From >= first.midnight || first.midnight+bundleDays*model.Day >= span.To {
-		return nil
-	}
-	records = records[:bundleDays]
-	known := first.bundle.Load()
-	if known != nil && slices.EqualFunc(records, known.of[:], func(r *record, serial uint64) bool { return r != nil && r.serial.Load() == serial }) {
-		return known.counts
-	}
-	if slices.ContainsFunc(records, func(r *record) bool { return r == nil || r.lanes != first.lanes }) {
-		return nil
-	}
-	made, sums := new(bundle), make([]int32, len(first.counts))
-	for i, r := range records {
-		r.serial.CompareAndSwap(0, serials.Add(1))
-		made.of[i] = r.serial.Load()
-		vector.AddCounts(sums, r.counts)
-	}
-	made.counts, _ = binary.Append(nil, binary.LittleEndian, sums) // which cannot fail for numbers
-	first.bundle.Store(made)
-	return made.counts
+// bundleOf returns the place of the bundle that has a day.
+func (b *book) bundleOf(midnight int64) *atomic.Pointer[bundle] {
+	return &b.bundles[uint64(midnight)/bundleLength%uint64(len(b.bundles))]
 }
 
-// prefetchCounts asks memory for the counts that will be needed of some consecutive records.
-func prefetchCounts(records []*record, span model.Span) {
-	for i := 0; i < len(records); i++ {
-		r := records[i]
-		if r == nil {
+// bundled returns the days that bundles serve, of those that a question reaches. Its range covers each of them wholly, and
+// begins and ends in others.
+func (r *Roster) bundled(days model.Span) model.Span {
+	first := days.From + model.Day + model.Ceil(r.reach, model.Day)
+	return model.Span{From: model.Ceil(first, bundleLength), To: model.Floor(days.To-model.Day, bundleLength)}
+}
+
+// useBundle returns the bundle of some lanes that begins at a midnight, or nil if its records are lacking or lie in two files.
+func (b *book) useBundle(midnight int64, lanes Lanes, now int64) *bundle {
+	u := b.bundleOf(midnight).Load()
+	if u == nil || u.midnight != midnight || u.lanes != lanes || u.shelf != nil && u.shelf.distrusted.Load() {
+		u = b.newBundle(midnight, lanes)
+		b.bundleOf(midnight).Store(u)
+	}
+	if u != nil && u.used != now {
+		u.used = now
+		for day := range int64(bundleDays) {
+			b.entryOf(midnight + day*model.Day).used = now
+		}
+	}
+	return u
+}
+
+func (b *book) newBundle(midnight int64, lanes Lanes) *bundle {
+	var records [bundleDays]*record
+	var file *shelf
+	for day := range records {
+		e := b.lookUp(midnight+int64(day)*model.Day, lanes)
+		if e == nil || e.place != nil && file != nil && e.place.shelf != file {
+			return nil
+		}
+		records[day] = e.record
+		if e.place != nil {
+			file = e.place.shelf
+		}
+	}
+	u := &bundle{midnight: midnight, lanes: lanes, records: records, shelf: file, used: -1}
+	for _, r := range records {
+		u.add(r.outline())
+	}
+	return u
+}
+
+// appendDayTotals appends, for each record of a state, its total if a plan needs no more of it and a bundle has that, and else nil.
+// The records have some parts.
+func (st *state) appendDayTotals(totals []*dayTotal, p *plan, parts []*part) []*dayTotal {
+	first := len(totals)
+	totals = slices.Grow(totals, len(st.records))[:first+len(st.records)]
+	clear(totals[first:])
+	for begins, u := range st.bundlesOfRecords() {
+		if u == nil || st.records[begins] == nil || parts[begins] != nil {
 			continue
 		}
-		known := r.bundle.Load()
-		if known != nil && r.midnight > span.From && i+bundleDays < len(records) {
-			vector.Prefetch(known.counts)
-			i += bundleDays - 1
-		} else {
-			vector.Prefetch(r.counts)
+		own := u.summed(p.pace)
+		vector.PrefetchAt(&own.days)
+		for day := range own.days {
+			if p.isWhole(begins + day) {
+				totals[first+begins+day] = &own.days[day]
+			}
 		}
 	}
+	return totals
 }
+
+// bundlesOfRecords returns the state's bundles by the index of their first record.
+func (st *state) bundlesOfRecords() []*bundle { return st.bundles[len(st.bundles)-len(st.records):] }

@@ -87,15 +87,17 @@ func (a *adder) reset(p *plan, e extent, values bool) {
 }
 
 // addSheaf adds the records of a sheaf, one for each day of the plan, and each with its part or nil. The next are those that will follow.
-func (a *adder) addSheaf(records, next []*record, parts []*part) {
+// Where the totals of those days are not nil, they stand for the records.
+func (a *adder) addSheaf(records, next []*record, parts []*part, totals []*dayTotal) {
 	a.passed, a.doubts = sums{}, a.doubts[:0]
 	ahead := func(day int) (*record, []stop) {
-		if day < len(records) {
+		switch {
+		case day >= len(records)+len(next) || totals[day] != nil:
+			return nil, nil
+		case day < len(records):
 			return records[day], a.stopsOf(day)
-		} else if day-len(records) < len(next) {
-			return next[day-len(records)], a.stopsOf(day - len(records))
 		}
-		return nil, nil
+		return next[day-len(records)], a.stopsOf(day - len(records))
 	}
 	for day, r := range records {
 		later, _ := ahead(day + 4)
@@ -111,10 +113,23 @@ func (a *adder) addSheaf(records, next []*record, parts []*part) {
 			following, _ := ahead(day + 1)
 			parts[day+1].prefetch(following, a.values)
 		}
+		if totals[day] != nil {
+			a.add(nil, nil, a.stopsOf(day))
+			a.passed.addAfter(&sums{}, &totals[day].sums, a.each(totals[day].scale))
+			continue
+		}
 		a.part = parts[day]
 		a.add(a.sifted(r, day), next, a.stopsOf(day))
 	}
 	a.add(nil, nil, a.stops[a.days[len(records)]:])
+}
+
+// each returns how many of the adder's units one of some scale has.
+func (a *adder) each(s scale) int64 {
+	if s == a.scale {
+		return 1
+	}
+	return int64(s.in(a.scale))
 }
 
 // manyStops is how many make it quicker to ask memory for all of a record.
@@ -157,9 +172,9 @@ func (a *adder) add(r, next *record, stops []stop) {
 		}
 		return
 	}
-	each, classes := int64(1), r.classes
-	if r.scale != a.scale {
-		each, a.classes = int64(r.in(a.scale)), append(a.classes[:0], classes...)
+	each, classes := a.each(r.scale), r.classes
+	if each != 1 {
+		a.classes = append(a.classes[:0], classes...)
 		classes = a.classes
 		for i := range classes {
 			for k := range classes[i] {
@@ -415,6 +430,7 @@ func (a *adder) addTo(share *level.Share, finish bool) {
 	switch {
 	case !a.values:
 	case share.Then == model.ThenLast:
+		share.ProvideAreas()
 		for i, b := range a.buckets {
 			in := &a.at[b.last].within
 			a.addArea(&share.Areas[i], in.unbounded, a.sum(in.level), a.sum(in.observed), a.sum(in.lower), a.sum(in.upper))
@@ -422,6 +438,7 @@ func (a *adder) addTo(share *level.Share, finish bool) {
 	case finish && share.Then == model.ThenAvg:
 		a.giveMeans(share)
 	default:
+		share.ProvideAreas()
 		var areas bucketAreas
 		for i, b := range a.buckets {
 			a.areasOf(&areas, b)

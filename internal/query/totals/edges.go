@@ -169,3 +169,13 @@ func (p *plan) findStops(days int) {
 }
 
 func (p *plan) stopsOf(day int) []stop { return p.stops[p.days[day]:p.days[day+1]] }
+
+func (p *plan) hasInnerIn(day int) bool {
+	return slices.ContainsFunc(p.stopsOf(day), func(s stop) bool { return s.inner })
+}
+
+// isWhole tells whether a day has no edge, but perhaps at its beginning.
+func (p *plan) isWhole(day int) bool {
+	stops := p.stopsOf(day)
+	return len(stops) == 0 || len(stops) == 1 && stops[0].hour == 0 && !stops[0].inner
+}

@@ -93,7 +93,10 @@ func (k *Keeper) roster(selected *catalog.Selected, declared *inventory.Snapshot
 		return nil
 	}
 	metric := selected.Sources[0].ID.Metric()
-	sources, key := selected.Slice.Sources(metric), bookKey{slice: selected.Slice.ID, metric: metric}
+	sources, key := selected.Sources, bookKey{slice: selected.Slice.ID, metric: metric}
+	if !selected.Whole {
+		sources = selected.Slice.Sources(metric)
+	}
 	if declared.IsCounted() && sources[0].StoredAs() != sources[0].ID {
 		key = bookKey{metric: metric, first: sources[0].StoredAs(), start: sources[0].Start}
 	}

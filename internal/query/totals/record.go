@@ -22,7 +22,6 @@ type record struct {
 	lists
 	hours *[dayHours + 1]hour
 	place *place // if it is stored
-	bundling
 }
 
 // newRecord returns a record in the heap, whose hours are yet to be set.

@@ -30,21 +30,21 @@ type counter struct {
 }
 
 // count sets the counts of some lanes, but for what the ends leave in doubt, and for the holes that their pieces do not count.
-func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span) {
+func (c *counter) count(p pace, lanes Lanes, st *state, span model.Span) {
+	records, bundles := st.records, st.bundlesOfRecords()
+	for _, r := range [...]*record{records[0], records[len(records)-1]} {
+		if r != nil {
+			vector.Prefetch(r.laneOf)
+		}
+		if r != nil && (span.From%p.width != 0 || span.To%p.width != 0) {
+			vector.Prefetch(r.earliest)
+			vector.Prefetch(r.latest)
+		}
+	}
 	for lane := range lanes.All {
 		c.counts[lane] = Count{}
 	}
 	c.ends = c.ends[:0]
-	for i, r := range records {
-		if r != nil && (i == 0 || i == len(records)-1) {
-			vector.PrefetchAt(r.hours)
-			vector.PrefetchAt(r.cast)
-			vector.Prefetch(r.pieces)
-		}
-	}
-	if len(records) > 1 {
-		prefetchCounts(records, span)
-	}
 	slots, rows := span.Whole(p.period), model.Span{From: model.Floor(span.From, p.width), To: model.Floor(span.To, p.width)}
 	daySlots := model.Day / p.period
 	for i := 0; i < len(records); i++ {
@@ -52,16 +52,16 @@ func (c *counter) count(p pace, lanes Lanes, records []*record, span model.Span)
 		if r == nil {
 			continue
 		}
+		if bundles[i] != nil && c.of != nil && c.of.lanes == bundles[i].lanes && bundles[i].summed(p).counts != nil {
+			vector.AddCounts(c.byRank, bundles[i].summed(p).counts)
+			c.slots, i = c.slots+bundleDays*daySlots, i+bundleDays-1
+			continue
+		}
 		if c.of == nil || c.of != r.cast && c.of.lanes != r.lanes {
 			c.flush(p)
 			c.of, c.byRank = r.cast, zeroed(c.byRank, len(r.counts))
 		}
-		day, together := r.day(), bundled(records[i:], span)
-		if together != nil {
-			c.slots, i = c.slots+bundleDays*daySlots, i+bundleDays-1
-			vector.AddRuns(c.byRank, together, 4, []int32{0}, 1, nil)
-			continue
-		}
+		day := r.day()
 		if span.From < day.From && day.To < span.To { // as most days of a long range are
 			c.slots += daySlots
 			vector.AddCounts(c.byRank, r.counts)

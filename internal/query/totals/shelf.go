@@ -2,7 +2,6 @@ package totals
 
 import (
 	"iter"
-	"slices"
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -178,6 +177,11 @@ func (c *checker) checkAll(records []*record, kinds blockSet, tick uint64, now i
 			sound = c.want(records[i], kind, tick, now) && sound
 		}
 	}
+	return c.finish(sound, now)
+}
+
+// finish checks the blocks that are wanted, unless it is known that their files are not sound.
+func (c *checker) finish(sound bool, now int64) bool {
 	if !sound {
 		c.forget()
 	}
@@ -189,17 +193,24 @@ func (c *checker) checkState(st *state, q *Question, p pace, now int64) bool {
 	if q.tick.Load() == 0 {
 		q.tick.Store(ticks.Add(1))
 	}
-	tick := q.tick.Load()
-	if !st.whole || !q.additive() || len(st.records) <= 2 {
-		return c.checkAll(st.reached, wholeBlocks, tick, now)
+	tick, sound, first := q.tick.Load(), true, len(st.reached)-len(st.records)
+	var edges *plan // unless the slots of every day are read
+	if st.whole && q.additive() && len(st.records) > 2 {
+		edges = q.planFor(p)
 	}
-	sound, plan := true, q.planFor(p)
-	for day, r := range st.records {
-		if day == 0 || day == len(st.records)-1 || slices.ContainsFunc(plan.stopsOf(day), func(s stop) bool { return s.inner }) {
-			sound = c.want(r, slotsBlock, tick, now) && sound
+	for _, kind := range [...]int{figuresBlock, slotsBlock} {
+		for day := 0; day < len(st.reached); day++ {
+			u := st.bundles[day]
+			switch {
+			case u != nil && (kind == slotsBlock && edges != nil && !edges.hasInner || u.isTrusted(kind, now)):
+				sound = (u.shelf == nil || u.shelf.unchangedSince(tick)) && sound
+				day += bundleDays - 1
+			case kind == figuresBlock || edges == nil || day == first || day == len(st.reached)-1 || day > first && edges.hasInnerIn(day-first):
+				sound = c.want(st.reached[day], kind, tick, now) && sound
+			}
 		}
 	}
-	return c.checkAll(st.reached, 1<<figuresBlock, tick, now) && sound
+	return c.finish(sound, now)
 }
 
 // usable tells whether a record, which may be nil, is not known to be in a file that has been replaced or damaged.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -23,14 +22,16 @@ type Worker struct {
 	// sheaf is the open one. Holed has those of its lanes whose holes are needed, in the same state as the records.
 	sheaf *Sheaf
 	state state
+	about outline // of the state
 	holed snapshot
 	own   []*part // of each of the state's records, or nil
 
-	// waiting has the sheaves that Flush will add, and records their days, each with its part.
-	waiting []waiting
-	records []*record
-	parts   []*part
-	lives   []sharedLife
+	// waiting has the sheaves that Flush will add, and records their days, each with its part and perhaps its total.
+	waiting   []waiting
+	records   []*record
+	parts     []*part
+	dayTotals []*dayTotal
+	lives     []sharedLife
 
 	// The lanes of the open sheaf whose pieces do not count all their holes: the plain ones with sparse gaps, the intricate
 	// ones that are counted from their timelines, and the others.
@@ -71,24 +72,6 @@ func (e extent) fits(p *plan) bool {
 	return e.size*float64(max(p.bucketSlots, p.period)) < 1<<61 && e.size < mostUnits/2 && e.lanes*p.bucketSlots < 1<<31
 }
 
-func extentOf(records []*record) (e extent) {
-	e.shift = 63
-	for _, r := range records {
-		if r != nil {
-			e.scale = e.finest(r.scale)
-		}
-	}
-	if e.shift == 63 {
-		e.shift = 0
-	}
-	for _, r := range records {
-		if r != nil {
-			e.size, e.lanes = max(e.size, max(r.size+2*r.depth, 1)*r.in(e.scale)), max(e.lanes, int64(len(r.laneOf)))
-		}
-	}
-	return e
-}
-
 // sharedLife is the part of a question's range that so many sources are alive for.
 type sharedLife struct {
 	model.Span
@@ -104,7 +87,7 @@ func (w *Worker) Open(ctx context.Context, shard view.Shard, s *Sheaf, q *Questi
 	for i := 0; i < attempts && errors.Is(err, errOvertaken); i++ {
 		blind, err = w.read(ctx, shard, q, mayList)
 	}
-	bounds := extentOf(w.state.records)
+	bounds := w.about.extent
 	if err == nil && !bounds.fits(q.planFor(s.Roster.pace)) {
 		err = errUnserved
 	}
@@ -130,7 +113,7 @@ func (w *Worker) Open(ctx context.Context, shard view.Shard, s *Sheaf, q *Questi
 	}
 	w.addLives(share)
 	w.waiting, w.records = append(w.waiting, waiting{*s, shard, len(w.records), bounds}), append(w.records, w.state.records...)
-	w.parts = append(w.parts, w.own...)
+	w.parts, w.dayTotals = append(w.parts, w.own...), w.state.appendDayTotals(w.dayTotals, q.planFor(s.Roster.pace), w.own)
 	if hasParts(w.own) {
 		s.Roster.book.keeper.parts.Add(1)
 	}
@@ -149,14 +132,15 @@ func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayLis
 	if err != nil {
 		return blind, err
 	}
+	roster.prefetchFigures(q)
+	w.about = w.state.outline()
 	err = w.findParts(q)
 	if err != nil {
 		return blind, err
 	}
 	w.findUncounted(q)
 	if q.Reports {
-		vector.Prefetch(roster.machines)
-		w.count(roster.pace, lanes, w.state.records, q.Span)
+		w.count(roster.pace, lanes, &w.state, q.Span)
 	}
 	if !isEmpty(w.silent) {
 		w.countSilences(q)
@@ -186,17 +170,11 @@ func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayLis
 // findUncounted sorts out the lanes of the open sheaf whose pieces do not count all their holes.
 func (w *Worker) findUncounted(q *Question) {
 	roster := w.sheaf.Roster
-	var sparse, blind Lanes
-	for _, r := range w.state.reached {
-		for i := 0; i < len(sparse) && r != nil; i++ {
-			sparse[i], blind[i] = sparse[i]|r.sparse[i], blind[i]|r.blind[i]
-		}
-	}
-	sparse, intricate := both(sparse, w.sheaf.Lanes), both(w.sheaf.Lanes, roster.intricate)
+	sparse, intricate := both(w.about.sparse, w.sheaf.Lanes), both(w.sheaf.Lanes, roster.intricate)
 	if !isEmpty(intricate) {
 		intricate = both(intricate, roster.aliveIn(q.Whole(roster.period)))
 	}
-	unusual := Either(Either(sparse, roster.unusual), Either(without(blind, roster.carried), roster.mayBeBlind(intricate, q.Span)))
+	unusual := Either(Either(sparse, roster.unusual), Either(without(w.about.blind, roster.carried), roster.mayBeBlind(intricate, q.Span)))
 	w.sparse, w.intricate, w.silent = without(sparse, roster.intricate), both(intricate, unusual), without(intricate, unusual)
 }
 
@@ -296,6 +274,7 @@ func (w *Worker) Holes(lane int, span model.Span) []model.Hole {
 func (w *Worker) Close() {
 	w.holed.close()
 	clear(w.state.reached)
+	clear(w.state.bundles)
 	clear(w.own)
 	w.sheaf, w.state.reached, w.state.records = nil, w.state.reached[:0], nil
 }
@@ -322,7 +301,8 @@ func (w *Worker) Forget() {
 	clear(w.waiting)
 	clear(w.records)
 	clear(w.parts)
-	w.parts = w.parts[:0]
+	clear(w.dayTotals)
+	w.parts, w.dayTotals = w.parts[:0], w.dayTotals[:0]
 	clear(w.adder.phases)
 	w.waiting, w.records, w.lives, w.adder.plan = w.waiting[:0], w.records[:0], w.lives[:0], nil
 }
@@ -333,7 +313,7 @@ func (w *Worker) addTogether(q *Question, p *plan, e extent, sheaves []waiting, 
 	a.reset(p, e, q.additive())
 	records, parts := w.records[sheaves[0].first:][:days*len(sheaves)], w.parts[sheaves[0].first:][:days*len(sheaves)]
 	for i := range sheaves {
-		a.addSheaf(records[i*days:][:days], records[(i+1)*days:min((i+2)*days, len(records))], parts[i*days:])
+		a.addSheaf(records[i*days:][:days], records[(i+1)*days:min((i+2)*days, len(records))], parts[i*days:], w.dayTotals[sheaves[i].first:])
 		err := w.settleDoubts(sheaves[i].shard, sheaves[i].Roster, a.doubts, func(edge int) int64 { return p.timeOf(&p.edges[edge]) },
 			func(d doubt) { a.at[d.edge].early++ })
 		if err != nil {
