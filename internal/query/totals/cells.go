@@ -183,7 +183,7 @@ func (a *adder) add(r, next *record, stops []stop) {
 			}
 		}
 	}
-	a.cutAt = a.cutAt[:0]
+	a.cutAt, stops = a.cutAt[:0], a.pass(r, next, stops, each)
 	for i := range stops {
 		s := &stops[i]
 		a.at[s.first].before.addAfter(&a.passed, &r.hours[s.hour].before, each)
@@ -224,14 +224,18 @@ func (a *adder) planCut(r *record, s *stop) {
 	c.Marks = sets.surely
 	a.at[s.first].early += sets.early
 	if sets.inDoubt {
-		doubted := sets.doubted
-		for _, p := range r.piecesOf(s.hour) {
-			if p.covers(int(e.slot)) && p.kind().lacksReading() && doubted.Has(int(p.rank())) {
-				doubted.Flip(int(p.rank()))
-			}
-		}
-		a.noteDoubts(r, doubted, s.first)
+		a.noteDoubtsAt(r, s, sets.doubted)
 	}
+}
+
+// noteDoubtsAt notes the readings that some ranks have in the row of a stop's only edge.
+func (a *adder) noteDoubtsAt(r *record, s *stop, ranks Lanes) {
+	for _, p := range r.piecesOf(s.hour) {
+		if p.covers(int(s.slot)) && p.kind().lacksReading() && ranks.Has(int(p.rank())) {
+			ranks.Flip(int(p.rank()))
+		}
+	}
+	a.noteDoubts(r, ranks, s.first)
 }
 
 // addCuts adds the pieces and the sure levels of the hours that have one edge.

@@ -65,6 +65,7 @@ type stop struct {
 	first, end int
 	// inner is false if the only edge is the hour's beginning.
 	inner bool
+	slot  int32 // of the first edge
 	// next has, for each slot of the hour and for its end, how many of several edges lie in earlier slots. It is nil for one edge.
 	next []uint16
 }
@@ -142,7 +143,7 @@ func (p *plan) findStops(days int) {
 			p.days = append(p.days, len(p.stops))
 		}
 		s, edges := stop{hour: h % dayHours, first: first, end: end}, p.edges[first:end]
-		s.inner = len(edges) > 1 || edges[0].slot > 0 || edges[0].offset > 0
+		s.inner, s.slot = len(edges) > 1 || edges[0].slot > 0 || edges[0].offset > 0, edges[0].slot
 		p.hasInner = p.hasInner || s.inner
 		switch {
 		case len(edges) == 1:

@@ -79,6 +79,8 @@ type cast struct {
 	// simple tells that a lane in any doubt adds only its upperOf to the bounds, besides infinities that all lanes have alike.
 	simple  bool
 	upperOf []int32 // by rank; empty unless the cast is simple and has any
+	// classUppers has the same by class.
+	classUppers []int32
 	// limitSize adds up each lane's largest finite limit. The others tell which bounds any doubt can have.
 	limitSize                   float64
 	hasLower, hasUpper          bool
@@ -335,6 +337,9 @@ func newCast(lanes tile.Set, s scale, limits []model.Limits) (_ *cast, unfit til
 	})
 	for i := 0; i < len(c.classOf) && c.simple && c.hasUpper; i++ {
 		c.upperOf = append(c.upperOf, int32(c.classes[c.classOf[i]][certain][upperBound]))
+	}
+	for i := 0; i < len(c.classes) && len(c.upperOf) > 0; i++ {
+		c.classUppers = append(c.classUppers, int32(c.classes[i][certain][upperBound]))
 	}
 	padded := (len(c.laneOf) + vector.Block - 1) &^ (vector.Block - 1)
 	c.earliest, c.latest = slices.Repeat([]int32{noPhase}, padded), slices.Repeat([]int32{noPhase}, padded)
