@@ -108,16 +108,11 @@ func (s *scan) writeReport(w *worker, i int, list bool) {
 		}
 		w.holes, listing = src.Holes(w.holes[:0], window), &w.report
 		listing.ListHoles(w.holes)
-	} else if !tally.LimitsBroken && !tally.HoldUnknown && s.writeBrief(w, src.ID.Machine(), &tally.Totals) {
+	}
+	brief, fits := subanswer.Brief(src.ID.Machine(), &tally.Totals)
+	if fits && !list && !tally.LimitsBroken && !tally.HoldUnknown && s.isTerse() {
+		w.out = subanswer.AppendBriefs(w.out, brief)
 		return
 	}
 	w.out = subanswer.AppendReport(w.out, src.ID.Machine(), &tally, listing)
-}
-
-// writeBrief writes a report that has neither flags nor holes in the brief form, and tells whether it could.
-func (s *scan) writeBrief(w *worker, machine uint32, counts *subanswer.Totals) (ok bool) {
-	if s.isTerse() {
-		w.out, ok = subanswer.AppendBrief(w.out, machine, counts)
-	}
-	return ok
 }

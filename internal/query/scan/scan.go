@@ -101,6 +101,7 @@ type worker struct {
 	holes  []model.Hole
 	series subanswer.ColumnWriter
 	report wire.Report
+	briefs [maxTaskSources]subanswer.Report
 	out    []byte
 }
 

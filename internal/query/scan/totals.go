@@ -195,9 +195,15 @@ func (s *scan) writeSheafReports(w *worker, own *sheaf, list bool, sum *subanswe
 	if s.Detail == wire.DetailSummary {
 		return
 	}
+	mayBeBrief, briefs := !list && s.isTerse(), w.briefs[:0]
 	for lane := range own.Lanes.All {
 		machine, n := w.totals.Report(lane)
-		if !broken.Has(lane) && (n.Missing() == 0 || !list && s.writeBrief(w, machine, (*subanswer.Totals)(n))) {
+		if !broken.Has(lane) && n.Missing() == 0 {
+			continue
+		}
+		brief, fits := subanswer.Brief(machine, (*subanswer.Totals)(n))
+		if fits && mayBeBrief && !broken.Has(lane) {
+			briefs = append(briefs, brief)
 			continue
 		}
 		tally := subanswer.Tally{Totals: subanswer.Totals(*n), LimitsBroken: broken.Has(lane)}
@@ -208,4 +214,5 @@ func (s *scan) writeSheafReports(w *worker, own *sheaf, list bool, sum *subanswe
 		}
 		w.out = subanswer.AppendReport(w.out, machine, &tally, listing)
 	}
+	w.out = subanswer.AppendBriefs(w.out, briefs...)
 }

@@ -22,24 +22,24 @@ const (
 
 func (r Report) isBrief() bool { return r.first >= briefBit }
 
-// AppendBrief appends the report of a source that has no flag and lists no holes, unless its counts are too large.
-// Only a cluster with placement.DatedFeatures can read that.
-func AppendBrief(b []byte, machine uint32, t *Totals) (_ []byte, ok bool) {
+// Brief returns the report of a source that has no flag and lists no holes, unless its counts are too large.
+func Brief(machine uint32, t *Totals) (_ Report, ok bool) {
 	unsure := t.InGaps - t.AtLeast
-	if t.Stored>>storedBits|unsure>>unsureBits|(t.InGaps|t.InTail)>>absentBits|(t.Gaps|t.Tails)>>holeBits != 0 {
-		return b, false
-	}
-	second := t.InGaps | t.InTail<<absentBits | t.Gaps<<(2*absentBits) | t.Tails<<(2*absentBits+holeBits)
-	return Report{machine, uint32(t.Stored | unsure<<storedBits | briefBit), uint64(second)}.appendBrief(b), true
+	return Report{machine, uint32(t.Stored | unsure<<storedBits | briefBit), uint64(t.InGaps | t.InTail<<absentBits | (t.Gaps|t.Tails<<holeBits)<<(2*absentBits))},
+		t.Stored>>storedBits|unsure>>unsureBits|(t.InGaps|t.InTail)>>absentBits|(t.Gaps|t.Tails)>>holeBits == 0
 }
 
-func (r Report) appendBrief(b []byte) []byte {
-	b = slices.Grow(b, briefSize)
-	record := (*[briefSize]byte)(b[len(b):cap(b)])
-	record[0] = tagBrief
-	binary.LittleEndian.PutUint64(record[1:], uint64(r.Machine)|uint64(r.first)<<32)
-	binary.LittleEndian.PutUint64(record[9:], r.second)
-	return b[:len(b)+briefSize]
+// AppendBriefs appends some brief reports. Only a cluster with placement.DatedFeatures can read them.
+func AppendBriefs(b []byte, reports ...Report) []byte {
+	at := len(b)
+	b = slices.Grow(b, briefSize*len(reports))[:at+briefSize*len(reports)]
+	for _, r := range reports {
+		record := (*[briefSize]byte)(b[at:])
+		record[0], at = tagBrief, at+briefSize
+		binary.LittleEndian.PutUint64(record[1:], uint64(r.Machine)|uint64(r.first)<<32)
+		binary.LittleEndian.PutUint64(record[9:], r.second)
+	}
+	return b
 }
 
 func (r Report) readBrief(c *ShortCounts) {

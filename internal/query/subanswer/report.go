@@ -136,7 +136,7 @@ func (s *Set) skipReports(r *codec.Reader) {
 func (s *Set) AppendReports(b []byte) []byte {
 	for _, r := range s.Reports {
 		if r.isBrief() {
-			b = r.appendBrief(b)
+			b = AppendBriefs(b, r)
 			continue
 		}
 		record, size := s.recordOf(r), headSize+r.first

@@ -51,9 +51,9 @@ func TestAPartComesBack(t *testing.T) {
 }
 
 func someBriefs(b []byte) []byte {
-	b, _ = AppendBrief(b, 8, &Totals{1, model.Counts{InGaps: 4, InTail: 3, AtLeast: 2, Gaps: 5, Tails: 6}})
-	b, _ = AppendBrief(b, 9, &Totals{})
-	return b
+	first, _ := Brief(8, &Totals{1, model.Counts{InGaps: 4, InTail: 3, AtLeast: 2, Gaps: 5, Tails: 6}})
+	second, _ := Brief(9, &Totals{})
+	return AppendBriefs(b, first, second)
 }
 
 func TestABriefReportSaysWhatALongOneDoes(t *testing.T) {
@@ -64,11 +64,11 @@ func TestABriefReportSaysWhatALongOneDoes(t *testing.T) {
 		tally := Tally{Totals: Totals{near(storedBits), model.Counts{InGaps: near(absentBits), InTail: near(absentBits), Gaps: near(holeBits), Tails: near(holeBits)}}}
 		tally.AtLeast = tally.InGaps - near(unsureBits)
 		long = AppendReport(long, machine, &tally, nil)
-		b, ok := AppendBrief(mixed, machine, &tally.Totals)
+		brief, ok := Brief(machine, &tally.Totals)
 		if ok {
-			mixed, briefs = b, briefs+1
+			mixed, briefs = AppendBriefs(mixed, brief), briefs+1
 		} else {
-			mixed = AppendReport(b, machine, &tally, nil)
+			mixed = AppendReport(mixed, machine, &tally, nil)
 		}
 	}
 	var want, first, got Set

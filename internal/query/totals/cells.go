@@ -501,34 +501,59 @@ func (a *adder) areasOf(areas *bucketAreas, b bucket) {
 
 // giveMeans gives the cells of a share their means.
 func (a *adder) giveMeans(share *level.Share) {
-	period, power, unit := a.period, exact.Power(a.places), a.unit()
-	longest := float64(a.bucketSlots * period)
-	// Both sides of each division are then exact, so it rounds once.
-	inFloats := 2*a.size*longest < 1<<52 && longest*power < 1<<52
+	longest := float64(a.bucketSlots * a.period)
+	if 2*a.size*longest < 1<<52 && longest*exact.Power(a.places) < 1<<52 {
+		a.giveSmallMeans(share)
+	} else {
+		a.giveLargeMeans(share)
+	}
+	share.KeepFigures()
+}
+
+// lengthOf returns the time over which the mean of a share's bucket is taken.
+func lengthOf(share *level.Share, bucket int) int64 {
+	own := share.Bucket(bucket)
+	return max(own.To-max(own.From, share.Start), 1)
+}
+
+// giveSmallMeans is giveMeans where both sides of each division are exact as floats, so that it rounds once.
+func (a *adder) giveSmallMeans(share *level.Share) {
+	period, power, unit, edges, at := a.period, exact.Power(a.places), a.unit(), a.edges, a.at[:len(a.edges)]
+	cells := share.Cells[:len(a.buckets)]
+	for i, b := range a.buckets {
+		earlier, later, head, tail := &at[b.from], &at[b.to], int64(edges[b.from].offset), int64(edges[b.to].offset)
+		first, last, divisor := &earlier.within, &later.within, float64(lengthOf(share, i))*power
+		sure := (later.before.level-earlier.before.level)*period + last.level*tail - first.level*head
+		observed := (later.before.observed-earlier.before.observed)*period + last.observed*tail - first.observed*head
+		lower := (later.before.lower-earlier.before.lower)*period + last.lower*tail - first.lower*head
+		upper := (later.before.upper-earlier.before.upper)*period + last.upper*tail - first.upper*head
+		f := model.Figures{Lower: float64(sure+lower) / divisor * unit, Upper: float64(sure+upper) / divisor * unit}
+		f.Observed = f.Lower
+		if observed != lower {
+			f.Observed = float64(sure+observed) / divisor * unit
+		}
+		giveFigures(&cells[i], f, later.before.unbounded-earlier.before.unbounded+min(tail, 1)*last.unbounded)
+	}
+}
+
+func (a *adder) giveLargeMeans(share *level.Share) {
 	var areas bucketAreas
 	for i, b := range a.buckets {
 		a.areasOf(&areas, b)
-		c, length := &share.Cells[i], max(share.Bucket(i).Intersect(model.Span{From: share.Start, To: model.Forever}).Length(), 1)
-		if inFloats {
-			sure, divisor := areas.sure.in(period), float64(length)*power
-			c.Upper = float64(sure+areas.upper.in(period)) / divisor * unit
-			c.Lower = float64(sure+areas.lower.in(period)) / divisor * unit
-			c.Observed = c.Lower
-			if areas.observed != areas.lower {
-				c.Observed = float64(sure+areas.observed.in(period)) / divisor * unit
-			}
-		} else {
-			c.Upper, c.Lower = a.mean(areas.sure, areas.upper, length), a.mean(areas.sure, areas.lower, length)
-			c.Observed = c.Lower
-			if areas.observed != areas.lower {
-				c.Observed = a.mean(areas.sure, areas.observed, length)
-			}
+		length := lengthOf(share, i)
+		f := model.Figures{Lower: a.mean(areas.sure, areas.lower, length), Upper: a.mean(areas.sure, areas.upper, length)}
+		f.Observed = f.Lower
+		if areas.observed != areas.lower {
+			f.Observed = a.mean(areas.sure, areas.observed, length)
 		}
-		below, above := halves(areas.unbounded)
-		c.Lower += belowAll[min(below, 1)&1]
-		c.Upper -= belowAll[min(above, 1)&1]
+		giveFigures(&share.Cells[i], f, areas.unbounded)
 	}
-	share.KeepFigures()
+}
+
+// giveFigures gives a cell some figures, but for the bounds that it lacks in any slot.
+func giveFigures(c *model.LevelCell, f model.Figures, unbounded pair) {
+	below, above := halves(unbounded)
+	c.Observed, c.Lower, c.Upper = f.Observed, f.Lower+belowAll[min(below, 1)&1], f.Upper-belowAll[min(above, 1)&1]
 }
 
 // belowAll spares a branch that nothing predicts.

@@ -12,7 +12,13 @@ import (
 // addSparse adds the gaps of a plain lane that are not full to a row and to the lane's counts.
 func (w *Worker) addSparse(row *model.LevelRow, lane int) {
 	s, counted := view.Level(&w.holed.roster.sources[lane]), int64(0)
-	for _, r := range w.state.records {
+	records, bundles := w.state.records, w.state.bundlesOfRecords()
+	for day := 0; day < len(records); day++ {
+		r := records[day]
+		if bundles[day] != nil && !bundles[day].sparse.Has(lane) {
+			day += bundleDays - 1
+			continue
+		}
 		if r == nil || !r.sparse.Has(lane) {
 			continue
 		}

@@ -145,17 +145,18 @@ func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayLis
 	if !isEmpty(w.silent) {
 		w.countSilences(q)
 	}
-	needed := Either(w.sparse, w.intricate)
+	walked := w.intricate // through the whole range
 	if q.Reports {
-		needed = Either(needed, w.listed(mayList))
+		walked = Either(walked, w.listed(mayList))
 	}
+	needed := Either(w.sparse, walked)
 	if isEmpty(needed) {
 		return blind, nil
 	}
 	whole := q.Whole(roster.period)
 	err = w.holed.open(shard, roster, needed, model.Span{From: whole.From - roster.reach, To: whole.To})
 	if err == nil {
-		w.holed.prefetchHoles(needed, q.Span)
+		w.holed.prefetchHoles(walked, q.Span)
 		blind, err = w.holed.blindIn(both(lanes, needed), q.Span, q.Inventory)
 	}
 	if err != nil {
@@ -200,6 +201,9 @@ func (w *Worker) listed(mayList func(holes int64) bool) (lanes Lanes) {
 func (w *Worker) checkBlind(blind Lanes, q *Question) bool {
 	roster, agree := w.sheaf.Roster, true
 	candidates := roster.mayBeBlind(both(w.sheaf.Lanes, w.holed.lanes), q.Span)
+	if isEmpty(Either(candidates, w.about.blind)) {
+		return true
+	}
 	for _, r := range w.state.records {
 		if r == nil || isEmpty(Either(candidates, r.blind)) {
 			continue
