@@ -17,7 +17,8 @@ import (
 type dashboardsFlags struct {
 	Exporters bool           `help:"Measure PromQL's panels, rules and look-ups, on about 1,000 series a machine."`
 	Hours     int64          `default:"26" help:"Length of the history (default: ${default})."`
-	HeldOut   bool           `help:"Ask the second set of panels, which is not for tuning."`
+	Broad     bool           `xor:"set" help:"Ask the panels that have each kind of expression."`
+	HeldOut   bool           `xor:"set" help:"Ask the set of panels that is not for tuning."`
 	Only      *regexp.Regexp `placeholder:"PATTERN" help:"Ask only the trials whose names match, such as 'all 1h fresh: changes, observed'."`
 	For       time.Duration  `help:"Ask each trial for at least so long, as for a profile."`
 	Each      bool           `help:"Print a line for each trial too."`
@@ -37,7 +38,7 @@ func (b *benchPeersCmd) runDashboards(ctx context.Context, console *Console, sto
 	d := peers.Dashboards{
 		World:  exporters.Config{Seed: b.Seed, Machines: machines, Sites: cmp.Or(b.Sites, min(10, machines)), From: end - flags.Hours*sim.Hour, To: end},
 		Lacuna: stores[0], CPUs: b.CPUs, Dir: b.Data, Port: int(b.Port), Log: benchLog(console),
-		HeldOut: flags.HeldOut, Only: flags.Only, For: flags.For, NoCheck: flags.NoCheck, LoadOnly: b.LoadOnly,
+		Broad: flags.Broad, HeldOut: flags.HeldOut, Only: flags.Only, For: flags.For, NoCheck: flags.NoCheck, LoadOnly: b.LoadOnly,
 	}
 	if len(stores) > 1 {
 		d.Peer = &stores[1]

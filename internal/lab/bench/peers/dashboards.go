@@ -34,8 +34,8 @@ type Dashboards struct {
 	// Dir holds the stores' data, which a later run uses again.
 	Dir  string
 	Port int
-	// HeldOut chooses the set of panels that is not for tuning.
-	HeldOut bool
+	// Broad chooses the panels that have each kind of expression, and HeldOut the set that is not for tuning.
+	Broad, HeldOut bool
 	// Only, if set, selects trials by their names and Lacuna's address, as in "site 1h fresh: changes, observed".
 	Only *regexp.Regexp
 	// For is how long each trial is asked at least.
@@ -196,8 +196,11 @@ func (a address) String() string { return [...]string{"plain", "observed", "peer
 
 func (d Dashboards) askAll(ctx context.Context, w *exporters.World, stores []exporterStore, r *Ratios) error {
 	set := tuned
-	if d.HeldOut {
+	switch {
+	case d.HeldOut:
 		set = heldOut
+	case d.Broad:
+		set = broad
 	}
 	// A fresh trial's steps must be new to the stores even if they have been asked by an earlier run.
 	first := rand.IntN(1000)
