@@ -87,6 +87,9 @@ type List struct {
 	mask  uint64
 }
 
+// Spread returns the most by which two numbers of the list can differ.
+func (l *List) Spread() int64 { return int64(l.mask) }
+
 // AppendList packs numbers that lie within 2^56 of each other. How many they are is not recorded.
 func AppendList(dst []byte, numbers []int64) []byte {
 	var least, top int64

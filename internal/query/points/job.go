@@ -42,7 +42,6 @@ type Job struct {
 // The rough processor times for a series, a sample and a point. Only a replica knows how many series a target has.
 const (
 	seriesCost, sampleCost, pointCost = time.Microsecond, 3 * time.Nanosecond, 20 * time.Nanosecond
-	usualSeries                       = 16
 	taskCost                          = time.Millisecond
 )
 
@@ -64,7 +63,8 @@ func (q *Question) costOf(s *catalog.Source) time.Duration {
 	}
 	cost := seriesCost + time.Duration(slots)*sampleCost + time.Duration(q.Buckets)*pointCost
 	if s.Target != nil {
-		cost *= usualSeries
+		series, _ := q.SeriesEach.known()
+		cost *= time.Duration(1 + series) // its times cost as much as a series
 	}
 	return cost
 }

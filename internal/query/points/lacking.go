@@ -89,10 +89,10 @@ func (w *Worker) noteLacking(span model.Span) {
 // passOverHoles notes the buckets that the chain's holes leave incomplete, and lets the stored samples stand there.
 func (w *Worker) passOverHoles() {
 	if w.Function == Level {
-		for i := range w.levels.stands {
+		for _, i := range w.levels.swept {
 			if w.levels.stands[i].doubtful {
 				w.levels.stands[i].doubtful = false
-				w.lacking.Add(i, i+1)
+				w.lacking.Add(int(i), int(i)+1)
 			}
 		}
 		return

@@ -12,7 +12,11 @@ import (
 
 // levelWork is a worker's memory for levels.
 type levelWork struct {
-	stands       []stand // for each bucket
+	// plain has, for each step that needs no sweep, the index of the chain's reading that stands there. It is -1 for all other steps.
+	plain []int32
+	// swept has the steps that need one, in order, and stands what it has found. That is indexed by step too.
+	swept        []int32
+	stands       []stand
 	holes, ahead []model.Hole
 	runs         []model.Fact
 	times        []float64
@@ -25,33 +29,51 @@ type levelWork struct {
 type stand struct {
 	time, missing int64
 	term          int
-	// index, unless it is 0, is that of the time among the chain's.
-	index int32
 	// laterTerms is how many terms after the first may give the last scrape.
 	laterTerms int32
 	// These are as in a [model.Stretch].
 	held, doubtful, certain bool
 }
 
-func (w *Worker) clearStands() []stand {
-	w.levels.stands = buffers.Sized(w.levels.stands, w.Buckets)
-	clear(w.levels.stands)
-	return w.levels.stands
+// clearStands makes room for the stands of all steps, of which none is plain or swept yet.
+func (l *levelWork) clearStands(steps int) {
+	l.plain, l.stands, l.swept = buffers.Sized(l.plain, steps), buffers.Sized(l.stands, steps), l.swept[:0]
+}
+
+// beginSweep empties the stands of the steps from one up to another.
+func (l *levelWork) beginSweep(first, after int) {
+	clear(l.stands[first:after])
+	for step := first; step < after; step++ {
+		l.plain[step], l.swept = -1, append(l.swept, int32(step))
+	}
+}
+
+// standOf returns the stand of a step that has a point.
+func (l *levelWork) standOf(step int) *stand {
+	if l.plain[step] >= 0 {
+		return &stand{held: true}
+	}
+	return &l.stands[step]
+}
+
+func (l *levelWork) hasDoubts() bool {
+	return slices.ContainsFunc(l.swept, func(step int32) bool { return l.stands[step].doubtful })
 }
 
 func (w *Worker) findStands() {
-	stands, s := w.clearStands(), &w.Levels[w.chain[0]]
-	if len(w.chain) > 1 || !w.isTarget() || s.Hold == 0 || len(w.times) == 0 || w.times[0] < s.Life.From || w.times[len(w.times)-1] >= s.Life.To {
-		w.sweepStands(0, len(stands), w.times)
+	l, s, times := &w.levels, &w.Levels[w.chain[0]], w.times
+	l.clearStands(w.Buckets)
+	if len(w.chain) > 1 || !w.isTarget() || s.Hold == 0 || len(times) == 0 || times[0] < s.Life.From || times[len(times)-1] >= s.Life.To {
+		w.sweepStands(0, w.Buckets, times)
 		return
 	}
 	// An instant is plain if it has a scrape before it, and no hole since that. Only the others need a sweep.
 	const mostSweeps = 8 // each goes through all holes
-	l := &w.levels
 	l.ahead = s.Holes(l.ahead[:0], w.spanOf(w.chain[0]))
-	holes, times, last := l.ahead, w.times, 0
+	holes, last := l.ahead, 0
 	oddStep, oddScrape, sweeps := -1, 0, 0 // where the instants that are not plain have begun
-	for step, instant := 0, w.Bucket(0).From; step < len(stands); step, instant = step+1, instant+w.Step {
+	for step := 0; step < w.Buckets; step++ {
+		instant := w.From + int64(step)*w.Step
 		for last+1 < len(times) && times[last+1] <= instant {
 			last++
 		}
@@ -59,7 +81,11 @@ func (w *Worker) findStands() {
 		for len(holes) > 0 && holes[0].To <= before {
 			holes = holes[1:]
 		}
-		if before > instant || instant >= s.Until || len(holes) > 0 && holes[0].From <= instant {
+		until := s.Until
+		if len(holes) > 0 {
+			until = min(until, holes[0].From)
+		}
+		if before > instant || instant >= until {
 			if oddStep < 0 {
 				oddStep, oddScrape = step, last
 			}
@@ -72,13 +98,37 @@ func (w *Worker) findStands() {
 			w.sweepStands(oddStep, step, times[oddScrape:min(last+2, len(times))])
 			oddStep, sweeps = -1, sweeps+1
 		}
+		l.plain[step] = -1
 		if instant-before <= s.Hold-s.Period || isHeldLong(times[last:], instant, &s.LevelSource) {
-			stands[step] = stand{time: before, index: int32(last), held: true}
+			l.plain[step] = int32(last)
+			step += followEvenly(l.plain[step:], times, instant, w.Step, until, s.Hold-s.Period)
+			last = int(l.plain[step])
 		}
 	}
 	if oddStep >= 0 {
-		w.sweepStands(oddStep, len(stands), times[oddScrape:])
+		w.sweepStands(oddStep, w.Buckets, times[oddScrape:])
 	}
+}
+
+// followEvenly is given the index of the last time at an instant. It adds those for the instants that follow a step apart, and returns
+// how many. It stops at an end, and where the last time is older than some age.
+func followEvenly(indexes []int32, times []int64, instant, step, end, age int64) (added int) {
+	last, stride := int(indexes[0]), 0
+	for i := 1; i < len(indexes); i++ {
+		instant += step
+		next := min(last+stride, len(times)-1)
+		for times[next] > instant {
+			next--
+		}
+		for next+1 < len(times) && times[next+1] <= instant {
+			next++
+		}
+		if instant >= end || instant-times[next] > age {
+			return i - 1
+		}
+		indexes[i], stride, last = int32(next), next-last, next
+	}
+	return len(indexes) - 1
 }
 
 // isHeldLong tells whether the first of some scrapes still gives the level at an instant before the second. In the slot of the
@@ -93,6 +143,7 @@ func isHeldLong(times []int64, instant int64, s *model.LevelSource) bool {
 // sweepStands sets the stands of the steps from one up to another, given the times of the readings around those.
 func (w *Worker) sweepStands(first, after int, times []int64) {
 	l, stands := &w.levels, w.levels.stands
+	l.beginSweep(first, after)
 	for k, source := range w.chain {
 		s := &w.Levels[source]
 		n, _ := slices.BinarySearch(times, min(s.Life.To, w.takenOver(k)))
@@ -175,9 +226,11 @@ func (l *levelWork) runsAt(times []int64) []model.Fact {
 
 // findLastScrapes lets the last reading of each bucket stand, unless a hole follows it there.
 func (w *Worker) findLastScrapes() {
-	l, stands := &w.levels, w.clearStands()
-	for i := range stands {
-		s, after := &stands[i], w.Bucket(i).Intersect(w.Reads)
+	l := &w.levels
+	l.clearStands(w.Buckets)
+	l.beginSweep(0, w.Buckets)
+	for i := range l.stands {
+		s, after := &l.stands[i], w.Bucket(i).Intersect(w.Reads)
 		if n, _ := slices.BinarySearch(w.times, after.To); n > 0 && w.times[n-1] >= after.From {
 			after.From = w.times[n-1]
 			*s = stand{time: after.From, term: w.termAt(after.From), held: true, certain: true}
@@ -212,24 +265,35 @@ func (w *Worker) limitsOf(s *stand) scrape.Limits {
 	return all
 }
 
-// findSamples finds those that stand, among some times.
-func (l *levelWork) findSamples(times []int64, isWhole bool) {
-	l.samples, l.doubted = buffers.Sized(l.samples, len(l.stands)), l.doubted[:0]
+// findSamples finds the samples that stand, given the times of a series and those of its chain.
+func (l *levelWork) findSamples(times, all []int64) {
+	l.samples, l.doubted = append(l.samples[:0], l.plain...), l.doubted[:0]
 	at := 0
-	for i := range l.stands {
-		s := &l.stands[i]
-		if isWhole && s.index > 0 {
-			at = int(s.index)
+	find := func(time int64) int32 {
+		if at+8 < len(times) && times[at+8] < time {
+			skipped, _ := slices.BinarySearch(times[at:], time)
+			at += skipped
 		}
-		for s.held && at < len(times) && times[at] < s.time {
+		for at < len(times) && times[at] < time {
 			at++
 		}
-		l.samples[i] = -1
-		switch {
+		if at == len(times) || times[at] != time {
+			return -1
+		}
+		return int32(at)
+	}
+	for step := 0; len(times) != len(all) && step < len(l.plain); step++ {
+		if l.plain[step] >= 0 {
+			l.samples[step] = find(all[l.plain[step]])
+		}
+	}
+	at = 0
+	for _, step := range l.swept {
+		switch s := &l.stands[step]; {
 		case s.doubtful:
-			l.doubted = append(l.doubted, int32(i))
-		case s.held && at < len(times) && times[at] == s.time:
-			l.samples[i] = int32(at)
+			l.doubted = append(l.doubted, step)
+		case s.held:
+			l.samples[step] = find(s.time)
 		}
 	}
 }
@@ -238,7 +302,7 @@ func (l *levelWork) findSamples(times []int64, isWhole bool) {
 func (w *Worker) setLevels(times []int64, values []float64) {
 	l := &w.levels
 	if !w.hasTimes {
-		l.findSamples(times, len(times) == len(w.times))
+		l.findSamples(times, w.times)
 	}
 	w.column.Reset(w.Buckets)
 	for _, step := range w.column.Pick(values, l.samples) {
@@ -246,7 +310,7 @@ func (w *Worker) setLevels(times []int64, values []float64) {
 		case scrape.IsKnown(v):
 			w.column.PutExactly(step, v)
 		case !w.Observed:
-			w.column.Put(step, new(unknown(w.limitsOf(&l.stands[step]), bounds.Certain, 1)))
+			w.column.Put(step, new(unknown(w.limitsOf(l.standOf(step)), bounds.Certain, 1)))
 		}
 	}
 	for i := 0; i < len(l.doubted) && !w.isTarget(); i++ { // a target's series is among the unseen there
@@ -261,14 +325,14 @@ func (w *Worker) setLevels(times []int64, values []float64) {
 // setUnseenLevels sets the worker's unseen points to what a target's holes may hide.
 func (w *Worker) setUnseenLevels() hidden {
 	clear(w.unseen)
-	for i := range w.levels.stands {
+	for _, i := range w.levels.swept {
 		s := &w.levels.stands[i]
 		if s.doubtful {
 			w.unseen[i] = unknown(w.limitsOf(s), bounds.Possible, s.missing)
 		}
 	}
 	return func(step int) (most, total float64) {
-		l := w.limitsOf(&w.levels.stands[step])
+		l := w.limitsOf(w.levels.standOf(step))
 		return l.MaxSeries, l.TotalMax
 	}
 }

@@ -59,6 +59,8 @@ type Question struct {
 	Block int64
 	// Only limits the answer to a part. The asked node sees to that, so it does not travel.
 	Only Part
+	// SeriesEach says how many series to expect of a target. Each node has its own, so it does not travel.
+	SeriesEach Width
 	// Taker, unless it is nil, gets the rows in place of the reply. That is for a [Program].
 	Taker Taker
 }

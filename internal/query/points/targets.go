@@ -420,7 +420,7 @@ func (w *Worker) addUnseen(metric string) error {
 // mayHide tells whether the chain has any hole that matters. Most have none.
 func (w *Worker) mayHide() bool {
 	if w.Function == Level || w.Function == LastScrape {
-		return slices.ContainsFunc(w.levels.stands, func(s stand) bool { return s.doubtful })
+		return w.levels.hasDoubts()
 	}
 	return len(w.windows.allHoles) > 0
 }

@@ -59,7 +59,7 @@ func (q *Question) Concerns(s *catalog.Source) bool {
 const streamsTogether = 64
 
 // A target may have a hundred times the usual series, so even a little expected work on targets is cut up for the idle cores.
-const leastBatchCost, batchesEachCore = 100 * time.Microsecond, 3
+const leastBatchCost, batchesEachCore = 150 * time.Microsecond, 3
 
 // member is a machine of a team.
 type member struct {

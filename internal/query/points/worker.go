@@ -53,6 +53,8 @@ type turn struct {
 	unspent           time.Duration
 	// hasOpened tells that the task has used a term.
 	hasOpened bool
+	// added counts the series of the task.
+	added int
 }
 
 // Input is the sources of a task, open for reading.
@@ -81,6 +83,9 @@ func (w *Worker) Run(ctx context.Context, out []byte, j *Job, in Input) ([]byte,
 	w.windows.sweep.Flush()
 	if err != nil {
 		return nil, err
+	}
+	if w.isTarget() && !w.Lists() {
+		j.origin.SeriesEach.learn(w.added, len(in.Sources))
 	}
 	err = w.writeSheets(j.finish(w.sheet))
 	return w.out, err
@@ -201,6 +206,7 @@ func (w *Worker) addSeries(times []int64, values []float64) error {
 	if err := cmp.Or(w.ctx.Err(), w.spend(time.Duration(len(times))*sampleCost+time.Duration(w.Buckets)*pointCost)); err != nil {
 		return err
 	}
+	w.added++
 	if w.ReportsHoles && vector.FirstUnusual(values) < len(values) {
 		w.noteUnknown(times, values)
 	}

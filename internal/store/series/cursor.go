@@ -2,6 +2,7 @@ package series
 
 import (
 	"sort"
+	"weak"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
@@ -22,19 +23,25 @@ const (
 	directoryLists
 )
 
+// contents is the directory of a band, parsed.
+type contents struct {
+	lists              [directoryLists]codec.List
+	metrics            int
+	prefixes           []byte
+	chained            chained
+	jitterAt, chainsAt int64
+}
+
 // cursor reads one band, a metric at a time. It keeps what it has read of a target's neighbours.
 type cursor struct {
 	*band
 	used    int // the turn in which it was last needed
 	counted int // of its directory, on the meter
 
-	lists              [directoryLists]codec.List
-	metrics            int
-	prefixes           []byte
-	chained            chained
-	jitterAt, chainsAt int64
-	next               int   // the member that a fold expects
-	longest, allLanes  int64 // once nameBytes needs them
+	*contents
+	own               contents // unless it shares those of the band
+	next              int      // the member that a fold expects
+	longest, allLanes int64    // once nameBytes needs them
 
 	// These are of the metric to which it has turned.
 	numbered                      int // the generation of the numbering, or 0
@@ -57,22 +64,51 @@ func (c *cursor) open(b *band, mapped bool) error {
 	for _, w := range [...]*window{&c.ofDirectory, &c.ofTable, &c.ofTimes, &c.ofHeads, &c.ofValues, &c.ofFigures, &c.ofJitter, &c.ofNames} {
 		w.bytes, w.mapping = w.bytes[:0], mapping
 	}
-	bytes, err := c.ofDirectory.read(b, extent{b.size - b.directory, b.directory}, 0)
+	if mapping == nil {
+		c.contents = &c.own
+		return c.own.read(b, &c.ofDirectory)
+	}
+	var err error
+	c.contents, err = b.sharedContents(mapping)
+	return err
+}
+
+// sharedContents returns the band's directory, which all questions share until the next collection of garbage. It has the name of
+// every metric, so reading it would take a task about one metric longer than its samples do.
+func (b *band) sharedContents(mapping *vfs.Mapping) (*contents, error) {
+	shared := b.shared.Load()
+	if shared != nil {
+		d := shared.Value()
+		if d != nil {
+			return d, nil
+		}
+	}
+	d := new(contents)
+	err := d.read(b, &window{mapping: mapping})
+	if err == nil {
+		b.shared.Store(new(weak.Make(d)))
+	}
+	return d, err
+}
+
+// read parses the directory of a band, and shares the memory of the window.
+func (d *contents) read(b *band, from *window) error {
+	bytes, err := from.read(b, extent{b.size - b.directory, b.directory}, 0)
 	if err != nil {
 		return err
 	}
 	r := codec.Reader{B: bytes}
-	c.metrics = r.Int(len(bytes))
-	c.chained = chained{int64(r.Int(int(b.size))), r.Int(model.Day), Stretch{r.Int(model.Day), r.Int(model.Day)}}
-	for i := range c.lists {
+	d.metrics = r.Int(len(bytes))
+	d.chained = chained{int64(r.Int(int(b.size))), r.Int(model.Day), Stretch{r.Int(model.Day), r.Int(model.Day)}}
+	for i := range d.lists {
 		if i < prefixEnds {
-			c.lists[i] = r.List(len(b.members))
+			d.lists[i] = r.List(len(b.members))
 		} else {
-			c.lists[i] = r.List(c.metrics)
+			d.lists[i] = r.List(d.metrics)
 		}
 	}
-	c.prefixes, c.jitterAt = r.B, c.lists[tickEnds].At(len(b.members)-1)
-	c.chainsAt = c.jitterAt + c.lists[jitterEnds].At(len(b.members)-1)
+	d.prefixes, d.jitterAt = r.B, d.lists[tickEnds].At(len(b.members)-1)
+	d.chainsAt = d.jitterAt + d.lists[jitterEnds].At(len(b.members)-1)
 	return b.fail(r.Err())
 }
 

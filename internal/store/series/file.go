@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
@@ -30,6 +31,7 @@ type band struct {
 	members   []model.SourceID
 	// vocabulary has the id of that, once it has been read.
 	vocabulary atomic.Pointer[vocabularyID]
+	shared     atomic.Pointer[weak.Pointer[contents]]
 }
 
 // Open reads nothing. Every later error of reading the file passes through judge. It wraps [codec.ErrChecksum],

@@ -58,7 +58,7 @@ func (all *cursors) nextTurn(kept int) {
 		for b, c := range all.open {
 			if c.used != all.turn {
 				delete(all.open, b)
-				c.band, all.spare = nil, append(all.spare, c)
+				c.band, c.contents, all.spare = nil, nil, append(all.spare, c)
 				if n := &c.names; len(n.text) > meterStep {
 					all.texts -= int64(len(n.text))
 					n.packed, n.text, n.labels, c.ofNames = nil, nil, nil, window{}

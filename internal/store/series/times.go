@@ -167,12 +167,18 @@ func (k *clock) times(dst []int64, some Stretch) []int64 {
 	}
 	k.jitter.Unpack(dst[some.From:some.To], some.From)
 	last, falls := k.midnight()-1, int64(0)
+	mayFall := k.jitter.Spread() >= k.step // within an even
 	for _, e := range k.evens {
 		own := e.Intersect(some)
-		for i, tick := own.From, e.origin+int64(own.From)*k.step; i < own.To; i, tick = i+1, tick+k.step {
-			dst[i] += tick
-			last, falls = dst[i], falls|(dst[i]-last-1)
+		if own.Len() <= 0 {
+			continue
 		}
+		times := dst[own.From:own.To]
+		addSteps(times, e.origin+int64(own.From)*k.step, k.step)
+		for i := 1; mayFall && i < len(times); i++ {
+			falls |= times[i] - times[i-1] - 1
+		}
+		last, falls = times[len(times)-1], falls|(times[0]-last-1)
 	}
 	if k.err == nil && (falls < 0 || last >= k.midnight()+model.Day) {
 		k.err = k.cursor.fail(codec.ErrMalformed)
@@ -187,6 +193,16 @@ func stepThrough(dst []int64, time, step int64) {
 	}
 	for i := range dst {
 		dst[i] = time + int64(i)*step
+	}
+}
+
+// addSteps adds even times to dst.
+func addSteps(dst []int64, time, step int64) {
+	for ; len(dst) >= 4; dst, time = dst[4:], time+4*step {
+		dst[0], dst[1], dst[2], dst[3] = dst[0]+time, dst[1]+time+step, dst[2]+time+2*step, dst[3]+time+3*step
+	}
+	for i := range dst {
+		dst[i] += time + int64(i)*step
 	}
 }
 
