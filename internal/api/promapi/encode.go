@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strconv"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/digits"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
@@ -69,9 +71,15 @@ type series struct {
 	variant expr.Variant
 	// points have the index of their step in place of a time, if the result has stamps.
 	points []promql.FPoint
+	// spelled has the points that were last written, and starts where the text of each begins in the piece, and where all ends.
+	// An upper bound mostly equals the lower one that comes just before it.
+	spelled []promql.FPoint
+	starts  []int
 }
 
-func (s *series) reset(l labels.Labels, v expr.Variant) { *s = series{l, v, s.points[:0]} }
+func (s *series) reset(l labels.Labels, v expr.Variant) {
+	s.labels, s.variant, s.points = l, v, s.points[:0]
+}
 
 func (s *series) add(t int64, v float64) { s.points = append(s.points, promql.FPoint{T: t, F: v}) }
 
@@ -113,16 +121,55 @@ func (r *result) appendSeries(b []byte, s *series) []byte {
 	if r.kind == parser.ValueTypeVector {
 		return append(r.appendPoints(append(b, `,"value":`...), s.points[:1]), '}')
 	}
-	return append(r.appendPoints(append(b, `,"values":[`...), s.points), "]}"...)
+	b = append(b, `,"values":[`...)
+	switch s.variant {
+	case expr.Lower:
+		s.starts = buffers.Sized(s.starts, len(s.points)+1)
+		b = r.spell(b, s.points, s.starts)
+		s.starts[len(s.points)], s.spelled = len(b), append(s.spelled[:0], s.points...)
+	case expr.Upper:
+		b = r.spellAgain(b, s)
+	default:
+		b = r.spell(b, s.points, nil)
+	}
+	return append(b[:len(b)-1], "]}"...)
+}
+
+// spellAgain is spell for a series, but copies the text of the points that it has in common with the one last spelled.
+func (r *result) spellAgain(b []byte, s *series) []byte {
+	isSame := func(i int) bool {
+		return i < len(s.spelled) && s.spelled[i].T == s.points[i].T && math.Float64bits(s.spelled[i].F) == math.Float64bits(s.points[i].F)
+	}
+	for from, to := 0, 0; from < len(s.points); from = to {
+		same := isSame(from)
+		for to++; to < len(s.points) && isSame(to) == same; {
+			to++
+		}
+		if same {
+			b = append(b, b[s.starts[from]:s.starts[to]]...)
+		} else {
+			b = r.spell(b, s.points[from:to], nil)
+		}
+	}
+	return b
 }
 
 // appendPoints writes [seconds,"value"] for each point as Prometheus does, with commas between them.
 func (r *result) appendPoints(b []byte, points []promql.FPoint) []byte {
+	b = r.spell(b, points, nil)
+	return b[:len(b)-1]
+}
+
+// spell is appendPoints with a comma after each point. It notes where each begins, unless starts is nil.
+func (r *result) spell(b []byte, points []promql.FPoint, starts []int) []byte {
 	const together = 256 // so that room for the longest text is needed only for a few
 	for some := range slices.Chunk(points, together) {
 		at := len(b)
 		b = digits.Reserve(b, len(some)*(len(stamp{})+digits.Room)+digits.Room)
 		for _, p := range some {
+			if len(starts) > 0 {
+				starts[0], starts = at, starts[1:]
+			}
 			if r.stamps == nil {
 				at = len(appendTime(b[:at], p.T))
 			} else {
@@ -140,7 +187,7 @@ func (r *result) appendPoints(b []byte, points []promql.FPoint) []byte {
 		}
 		b = b[:at]
 	}
-	return b[:len(b)-1]
+	return b
 }
 
 func appendLabels(b []byte, set labels.Labels, p expr.Variant) []byte {

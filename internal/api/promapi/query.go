@@ -12,7 +12,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
-	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -67,7 +66,7 @@ func executionError(err error) error {
 func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind parser.ValueType) (_ reply, err error) {
 	f.require("query")
 	request.Asker, request.Lookback, request.Line = s.asker(r), f.lookback(), f.line(r)
-	request.ForRule, request.Ties = request.ForRule || r.Header.Get(grafanaRuleHeader) == "true", true
+	request.ForRule, request.Ties, request.InColumns = request.ForRule || r.Header.Get(grafanaRuleHeader) == "true", true, true
 	timeout, limit := f.duration("timeout", 0), f.limit()
 	if f.err != nil {
 		return reply{}, f.err
@@ -107,7 +106,7 @@ func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind p
 		kind, variants = parser.ValueTypeScalar, []expr.Variant{expr.Plain}
 	}
 	splitting := func(some []expr.Series) iter.Seq[*series] { return split(some, variants) }
-	points := func(s expr.Series) int { return len(s.Points) + labelPoints(s.Labels) }
+	points := func(s expr.Series) int { return value.At.Count + labelPoints(s.Labels) }
 	pieces := inPieces(truncate(value.Series, limit, &answer), points, splitting)
 	answer.data = &result{kind: kind, pieces: pieces, stamps: stampsOf(value.At)}
 	return answer, nil
@@ -115,20 +114,9 @@ func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind p
 
 func warnOfDoubts(all []expr.Series, answer *reply) {
 	var points, uncertain, possible int
-	for _, s := range all {
-		for i := range s.Points {
-			p := &s.Points[i]
-			if p.Presence == bounds.Absent {
-				continue
-			}
-			points++
-			if !p.IsSure() && !p.Settled() {
-				uncertain++
-			}
-			if p.Presence == bounds.Possible {
-				possible++
-			}
-		}
+	for i := range all {
+		own, ownUncertain, ownPossible := all[i].Census()
+		points, uncertain, possible = points+own, uncertain+ownUncertain, possible+ownPossible
 	}
 	if uncertain > 0 {
 		answer.Warn("%d of %d points are uncertain, because readings are missing or sums were rounded; "+

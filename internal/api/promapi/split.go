@@ -4,6 +4,9 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 )
@@ -18,14 +21,15 @@ func split(all []expr.Series, variants []expr.Variant) iter.Seq[*series] {
 	either := slices.Contains(variants, expr.Plain) && slices.ContainsFunc(variants, expr.Variant.IsBound)
 	return func(yield func(*series) bool) {
 		var s series
+		var spare bounds.Column
 		for _, whole := range all {
-			exact := either && whole.Exact()
+			exact, column := either && whole.Exact(), whole.Column(&spare)
 			for _, variant := range variants {
 				if either && (variant == expr.Plain && !exact || variant.IsBound() && exact) {
 					continue
 				}
 				s.reset(whole.Labels, variant)
-				s.addFigures(whole.Points)
+				s.addFigures(column)
 				if len(s.points) > 0 && !yield(&s) {
 					return
 				}
@@ -35,24 +39,22 @@ func split(all []expr.Series, variants []expr.Variant) iter.Seq[*series] {
 }
 
 // addFigures adds the series' variant of each point that has one.
-func (s *series) addFigures(points []bounds.Point) {
+func (s *series) addFigures(column *bounds.Column) {
 	isPlain, isBound := s.variant == expr.Plain, s.variant.IsBound()
-	s.points = slices.Grow(s.points, len(points))
-	for i := range points {
-		p := &points[i]
-		switch {
-		case p.Presence == bounds.Absent:
-		case isPlain && p.IsSure():
-			s.add(int64(i), p.Upper)
-		case isBound && p.IsSure() && p.IsItsOwnBound():
-			s.add(int64(i), p.Upper+0)
-		default:
-			v, has := figure(p, s.variant)
-			if has {
-				s.add(int64(i), v)
-			}
+	points, n := buffers.Sized(s.points, column.Len()), 0
+	var p bounds.Point
+	for step, v := range column.Values() {
+		has := v == v && (isPlain || isBound && column.IsItsOwnBound(step))
+		if !has && !column.IsAbsent(step) {
+			column.Get(step, &p)
+			v, has = figure(&p, s.variant)
+		}
+		if has {
+			points[n] = promql.FPoint{T: int64(step), F: v}
+			n++
 		}
 	}
+	s.points = points[:n]
 }
 
 // figure returns one variant of a point that is not absent, and whether it has that.

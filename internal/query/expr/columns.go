@@ -7,7 +7,7 @@ import (
 )
 
 // A listed series has its points in a column from the decoder on, and through the operators that take many series: arithmetic,
-// comparisons, joins, functions and aggregations. The other operators, the unseen series and the result have them spread out.
+// comparisons, joins, functions and aggregations, and on to the text of the answer. The other operators and the unseen series have them spread out.
 // See journal/columns-of-floats.md.
 
 func (s *Series) steps() int {
@@ -53,16 +53,79 @@ func (s *Series) put(step int, p bounds.Point) {
 	}
 }
 
-func (s *Series) hasPoint() bool {
+func (s *Series) hasPoint() bool { return s.hasPointIn(0, s.steps()) }
+
+func (s *Series) hasPointIn(from, to int) bool {
 	if s.column != nil {
-		return s.column.HasPoint()
+		return s.column.HasPointIn(from, to)
 	}
-	return bounds.HasPoint(s.Points)
+	return bounds.HasPoint(s.Points[from:to])
+}
+
+// eachOdd yields, in no order, at least those points that are neither absent nor usual. They must not be changed.
+func (s *Series) eachOdd(yield func(int, *bounds.Point) bool) {
+	if s.column != nil {
+		s.column.EachOdd(yield)
+	}
+	for step := range s.Points {
+		if s.Points[step].Presence != bounds.Absent && !yield(step, &s.Points[step]) {
+			return
+		}
+	}
+}
+
+// Column returns the points of a series of a result. It may use the memory of a spare column.
+func (s *Series) Column(spare *bounds.Column) *bounds.Column {
+	if s.column != nil {
+		return s.column
+	}
+	spare.Reset(len(s.Points))
+	spare.SetPoints(s.Points)
+	return spare
+}
+
+// Census counts the points of a series that are not absent, those of them that are not settled, and those that are only possible.
+func (s *Series) Census() (all, uncertain, possible int) {
+	for _, p := range s.eachOdd {
+		all++
+		if !p.IsSure() && !p.Settled() {
+			uncertain++
+		}
+		if p.Presence == bounds.Possible {
+			possible++
+		}
+	}
+	if s.column != nil {
+		all = s.column.Count()
+	}
+	return all, uncertain, possible
+}
+
+// shorten keeps only so many steps.
+func (s *Series) shorten(steps int) {
+	if s.column != nil {
+		s.column.Shorten(steps)
+	} else {
+		s.Points = s.Points[:steps]
+	}
 }
 
 // newColumn returns a column whose points may be anything.
 func (e *evaluation) newColumn(steps int) *bounds.Column {
+	if len(e.floats) < bounds.ColumnFloats*steps {
+		return bounds.NewColumn(steps)
+	}
 	return new(bounds.ColumnIn(take(&e.floats, bounds.ColumnFloats*steps)))
+}
+
+// setAbsent gives a series without points so many absent ones. A single point is no larger than a column of it.
+func (e *evaluation) setAbsent(s *Series, steps int) {
+	if s.isUnseen() || steps == 1 {
+		s.Points = e.absentPoints(steps)
+		return
+	}
+	s.column = e.newColumn(steps)
+	s.column.SetAbsent()
 }
 
 // take returns memory for so many items, which may hold anything. It comes from an arena while that lasts.

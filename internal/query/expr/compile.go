@@ -154,9 +154,9 @@ func (e *evaluation) compile(holes holeRule) (*program, error) {
 	c.checkSummed()
 	c.checkOneName()
 	c.counted[e.Expr] = e.ShowsMissing || slices.Contains(c.variantsOf(e.Expr), Missing)
-	c.root = c.node(e.Expr, wholeScope)
+	c.root = c.columns(e.Expr, wholeScope)
 	if c.moodOf(e.Expr, wholeScope) == certainly {
-		c.root, c.isCertain = c.root.then(c.certainOnly), true
+		c.root, c.isCertain = c.root.then(c.spreadAll).then(c.certainOnly), true
 	}
 	all := c.pushDown(Unwrap(e.Expr))
 	c.isLeaf = c.isOneLeaf(Unwrap(e.Expr), wholeScope)

@@ -112,6 +112,8 @@ type Request struct {
 	OpenLabels []string
 	// Slides tells that the range may be asked for again, a little later.
 	Slides bool
+	// InColumns lets the series of the result have no Points; see [Series.Column].
+	InColumns bool
 	// Estimate asks for [Result.Estimates]. It needs one instant.
 	Estimate bool
 	// Line, unless empty, has each uncertain point replaced by one figure or dropped. Only a warning then tells of it.
@@ -123,7 +125,7 @@ type Request struct {
 type Series struct {
 	Labels labels.Labels
 	Points []bounds.Point
-	// column, unless it is nil, has the points in place of Points. In a result it is nil.
+	// column, unless it is nil, has the points in place of Points.
 	column *bounds.Column
 	// unseen is nil for a listed series. In a result, a label takes its place.
 	unseen *unseen
@@ -133,8 +135,8 @@ type Series struct {
 
 // Exact reports whether no missing reading can change any point.
 func (s Series) Exact() bool {
-	for i := range s.Points {
-		if !s.Points[i].IsSure() && !s.Points[i].Settled() {
+	for _, p := range s.eachOdd {
+		if !p.IsSure() && !p.Settled() {
 			return false
 		}
 	}
@@ -362,6 +364,12 @@ func (e *evaluation) answer(p *program) (_ *Result, err error) {
 	}
 	if result.Series, result.At, err = e.runSettled(p, result.At); err != nil {
 		return nil, err
+	}
+	if !e.InColumns || e.drawsLines() && e.Line != ObservedLine {
+		result.Series, err = e.spreadAll(result.Series)
+		if err != nil {
+			return nil, err
+		}
 	}
 	result.ruled = e.ruled.HasAny(0, result.At.Count)
 	if result.ruled {

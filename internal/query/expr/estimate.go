@@ -30,7 +30,7 @@ func (e *evaluation) estimates(guessing *program, result *Result) ([]float64, er
 	for i, s := range result.Series {
 		estimates[i] = math.NaN()
 		if group, found := index[string(everyLabel.key(nil, s.Labels))]; found {
-			estimates[i] = groups[group][0].Points[0].Lower
+			estimates[i] = groups[group][0].at(0).Lower
 		}
 	}
 	return estimates, nil
@@ -93,7 +93,7 @@ func (e *evaluation) guess(p *plan, at int64, levels vector) error {
 		switch group, found := index[string(everyLabel.key(nil, s.Labels))]; {
 		case s.Exact():
 		case found:
-			s.Points[0], carried = groups[group][0].Points[0], carried+1
+			s.Points[0], carried = groups[group][0].at(0), carried+1
 		default:
 			s.Points[0], unknown = bounds.Point{}, unknown+1
 		}

@@ -15,9 +15,9 @@ import (
 // drawObserved gives each point one figure, and warns of the incomplete steps.
 func (e *evaluation) drawObserved(result *Result) {
 	for _, s := range result.Series {
-		for i := range s.Points {
-			if !s.Points[i].IsSure() && !s.Points[i].Settled() {
-				s.Points[i] = bounds.Exactly(s.Points[i].Value())
+		for step, p := range s.eachOdd {
+			if !p.IsSure() && !p.Settled() {
+				s.put(step, bounds.Exactly(p.Value()))
 			}
 		}
 	}

@@ -71,9 +71,10 @@ func (c *compiler) sendsParts() bool {
 }
 
 // partOf compiles an expression for the replicas. It returns nil if they cannot evaluate it, or if it is only a leaf.
+// A leaf that adds up within each machine is a part too, since points travel far more cheaply than tallies.
 func (c *compiler) partOf(e parser.Expr, s scope, end ending) *part {
 	e = Unwrap(e)
-	if !c.sendsParts() || !c.marksOf(e, s).tellMachinesApart() || !end.reduces() && c.isOneLeaf(e, s) {
+	if !c.sendsParts() || !c.marksOf(e, s).tellMachinesApart() || !end.reduces() && c.isOneLeaf(e, s) && !isAggregation(e) {
 		return nil
 	}
 	if c.notInParts || c.overflowed || c.manyNames {
@@ -111,6 +112,11 @@ func (c *compiler) partOf(e parser.Expr, s scope, end ending) *part {
 		c.parts = append(c.parts, p)
 	}
 	return p
+}
+
+func isAggregation(e parser.Expr) bool {
+	_, is := e.(*parser.AggregateExpr)
+	return is
 }
 
 // isOneLeaf tells whether an expression becomes one question by itself.
@@ -285,15 +291,9 @@ func (e *evaluation) seriesOfPart(p *part) node {
 		if err != nil {
 			return nil, err
 		}
-		v, err := e.headsOf(rows, at.Count)
-		if err != nil {
-			return nil, err
-		}
-		return v, e.inRuns(len(v), at.Count, func(from, to int) (err error) {
-			for i := from; i < to && err == nil; i++ {
-				err = v[i].receive(rows[i].Data()[0])
-			}
-			return err
+		return e.seriesOf(rows, at.Count, func(s *Series, row points.Row) error {
+			e.setAbsent(s, at.Count)
+			return s.receive(row.Data()[0])
 		})
 	}
 }

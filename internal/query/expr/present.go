@@ -6,7 +6,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query"
-	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -76,7 +75,7 @@ func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, erro
 		return v, at, err
 	}
 	for i := range v {
-		v[i].Points = v[i].Points[:at.Count]
+		v[i].shorten(at.Count)
 	}
 	return v.withoutAbsent(), at, nil
 }
@@ -100,10 +99,16 @@ func (e *evaluation) settle(at Instants, settled int64) Instants {
 
 // mayChange reports whether a late reading could change what the asker sees of a result, at some of its instants.
 func (e *evaluation) mayChange(v vector, from, to int) bool {
-	seesMissing := from < to && slices.Contains(Variants(e.Expr), Missing)
+	if from >= to {
+		return false
+	}
+	seesMissing := slices.Contains(Variants(e.Expr), Missing)
 	return e.ruled.HasAny(from, to) || e.incomplete.HasAny(from, to) || slices.ContainsFunc(v, func(s Series) bool {
-		return slices.ContainsFunc(s.Points[from:to], func(p bounds.Point) bool {
-			return !p.Settled() || seesMissing && p.Presence != bounds.Absent && p.Missing > 0
-		})
+		for step, p := range s.eachOdd {
+			if step >= from && step < to && (!p.Settled() || seesMissing && p.Missing > 0) {
+				return true
+			}
+		}
+		return false
 	})
 }

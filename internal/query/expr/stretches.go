@@ -3,7 +3,6 @@ package expr
 import (
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 )
 
@@ -75,7 +74,7 @@ func (e *evaluation) runSteps(p *program, into *splice, from, to int) error {
 
 // addSteps copies the steps of a series from one up to another, so that they begin at some step of a splice.
 func (e *evaluation) addSteps(into *splice, s *Series, from, to, first int) error {
-	if !bounds.HasPoint(s.Points[from:to]) {
+	if !s.hasPointIn(from, to) {
 		return nil
 	}
 	key := everyLabel.keyOf(nil, *s)
@@ -85,19 +84,27 @@ func (e *evaluation) addSteps(into *splice, s *Series, from, to, first int) erro
 		if err != nil {
 			return err
 		}
-		head := Series{Labels: s.Labels, Points: e.absentPoints(into.at.Count), passing: s.passing}
+		head := Series{Labels: s.Labels, passing: s.passing}
 		if s.isUnseen() {
 			head.unseen = &unseen{s.unseen.open, make([]float64, into.at.Count), map[string][]bool{}}
 		}
+		e.setAbsent(&head, into.at.Count)
 		place, into.all = len(into.all), append(into.all, head)
 		into.index[string(key)] = place
 	}
 	whole := &into.all[place]
 	whole.passAlso(*s)
-	copy(whole.Points[first:], s.Points[from:to])
-	if !s.isUnseen() {
+	if whole.column != nil && s.column != nil {
+		whole.column.CopySteps(first, s.column, from, to)
 		return nil
 	}
+	if !s.isUnseen() {
+		for step := from; step < to; step++ {
+			whole.put(first+step-from, s.at(step))
+		}
+		return nil
+	}
+	copy(whole.Points[first:], s.Points[from:to])
 	copy(whole.unseen.most[first:], s.unseen.most[from:to])
 	for listed, ruledOut := range s.unseen.besides {
 		if whole.unseen.besides[listed] == nil && slices.Contains(ruledOut[from:to], true) {

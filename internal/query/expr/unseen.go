@@ -364,11 +364,20 @@ func (e *evaluation) lend(v, hidden vector) error {
 			}
 			for step := range hidden[j].Points {
 				if hidden[j].Points[step].Presence != bounds.Absent && (ruledOut == nil || !ruledOut[step]) {
-					orElse(&v[i].Points[step], hidden[j].Points[step])
+					v[i].orElse(step, &hidden[j].Points[step])
 				}
 			}
 		}
 	})
+}
+
+// orElse is [orElse] for the point of a step.
+func (s *Series) orElse(step int, other *bounds.Point) {
+	if s.presence(step) != bounds.Certain {
+		p := s.at(step)
+		orElse(&p, *other)
+		s.put(step, p)
+	}
 }
 
 // orElse lets a point be another that has the same labels, unless it is certain. Both at once would be an error.

@@ -107,6 +107,13 @@ func (r Row) Points(points []bounds.Point, most []float64) error {
 	return in.Err()
 }
 
+// Column is Points for a listed series.
+func (r Row) Column(into *bounds.Column) error {
+	in := codec.Reader{B: r.parts[0]}
+	into.Read(&in)
+	return in.Err()
+}
+
 // AddTo adds the row's tally for each bucket to others.
 func (r Row) AddTo(tallies *bounds.Tallies) (err error) {
 	for _, part := range r.parts {

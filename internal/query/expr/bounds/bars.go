@@ -45,7 +45,7 @@ func (b *Bars) Raise(c *Column) {
 			b.insert(step, b.sign*worst[step])
 		}
 	}
-	for step, p := range c.eachOdd {
+	for step, p := range c.EachOdd {
 		reached, _ := b.span(p)
 		if p.isCertainNumber() && reached > b.bar[step] {
 			b.insert(step, reached)
@@ -70,7 +70,7 @@ func (b *Bars) Drop(c *Column) {
 		drops := -(oneIf(b.sign*best[step] < bar) & oneIf(c.IsUsual(step)))
 		c.values[step] = math.Float64frombits(word ^ (word^absentBits)&drops)
 	}
-	for step, p := range c.eachOdd {
+	for step, p := range c.EachOdd {
 		_, best := b.span(p)
 		if p.Missing == 0 && best < b.bar[step] {
 			c.Drop(step)

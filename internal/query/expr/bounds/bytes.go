@@ -3,8 +3,11 @@ package bounds
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
@@ -92,9 +95,6 @@ func AppendPoints(b []byte, points []Point) []byte {
 
 // ReadPoints undoes [AppendPoints].
 func ReadPoints(r *codec.Reader, points []Point) {
-	beside := func(word uint64, varint byte) float64 {
-		return math.Float64frombits(word + uint64(int64(varint>>1)^-int64(varint&1)))
-	}
 	b := r.B
 	for i := range points {
 		p := &points[i]
@@ -116,6 +116,89 @@ func ReadPoints(r *codec.Reader, points []Point) {
 		}
 	}
 	r.B = b
+}
+
+// beside is [readBeside] for a distance of one byte.
+func beside(word uint64, varint byte) float64 {
+	return math.Float64frombits(word + uint64(int64(varint>>1)^-int64(varint&1)))
+}
+
+// Append is [AppendPoints] for a column.
+func (c *Column) Append(b []byte) []byte {
+	var p Point
+	for step := 0; step < len(c.values); step++ {
+		b, step = c.appendUsual(b, step)
+		if step < len(c.values) {
+			c.Get(step, &p)
+			b = p.appendQuickly(b)
+		}
+	}
+	return b
+}
+
+// appendUsual appends the points from some step on, up to the first that is odd or has lost much, and returns the step of that.
+// It has no branch for losses, since they come at random.
+func (c *Column) appendUsual(b []byte, first int) (_ []byte, end int) {
+	f, at := c.figures(first, len(c.values)-first), len(b)
+	b = slices.Grow(b, 11*len(f.Values))
+	room, least, most := b[:cap(b)], f.Least[:len(f.Values)], f.Most[:len(f.Values)]
+	for i, v := range f.Values {
+		word := math.Float64bits(v)
+		if word == absentBits {
+			room[at] = byte(Absent)
+			at++
+			continue
+		}
+		below, above := int64(math.Float64bits(least[i])-word), int64(math.Float64bits(most[i])-word)
+		if v != v || uint64(below+64)|uint64(above+64) >= 128 {
+			return room[:at], first + i
+		}
+		lost, own := oneIf(below|above != 0), (*[11]byte)(room[at:])
+		own[0], own[9], own[10] = byte(Certain)|byte(lost*lostBit), byte(below<<1^below>>63), byte(above<<1^above>>63)
+		binary.LittleEndian.PutUint64(own[1:], word)
+		at += 9 + 2*int(lost)
+	}
+	return room[:at], len(c.values)
+}
+
+// Read undoes [Column.Append].
+func (c *Column) Read(r *codec.Reader) {
+	c.lost, c.odd = false, c.odd[:0]
+	vector.Fill(c.values, absent)
+	var p [1]Point
+	for step := 0; step < len(c.values); step++ {
+		r.B, step = c.readUsual(r.B, step)
+		if step < len(c.values) {
+			ReadPoints(r, p[:])
+			c.Put(step, &p[0])
+		}
+	}
+}
+
+// readUsual reads into absent points from some step on, up to the first that it leaves to [Column.Put], and returns the step of that.
+func (c *Column) readUsual(b []byte, step int) (rest []byte, end int) {
+	mayDiffer := byte(oneIf(c.lost) * lostBit)
+	for values := c.values; step < len(values) && len(b) >= 11; step++ {
+		own := (*[11]byte)(b)
+		word := binary.LittleEndian.Uint64(own[1:])
+		if own[0] == byte(Absent) {
+			n := min(1+bits.TrailingZeros64(word)/8, len(values)-step)
+			b, step = b[n:], step+n-1
+			continue
+		}
+		lost := own[0] / lostBit
+		below, above := own[9]&-lost, own[10]&-lost
+		// A value of such a size, or 0, is usual however little it has lost.
+		isOrdinary := word<<1>>53-(1023-499) < 2*499 || word|uint64(lost) == 0
+		if own[0]&^mayDiffer != byte(Certain) || !isOrdinary || below|above >= 0x80 {
+			break
+		}
+		values[step], b = math.Float64frombits(word), b[9+2*lost:]
+		if c.lost {
+			c.least[step], c.most[step] = beside(word, below), beside(word, above)
+		}
+	}
+	return b, step
 }
 
 // appendBeside appends a number as its distance from another, which mostly is a few last digits.

@@ -1,12 +1,9 @@
 package bounds
 
 import (
-	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
@@ -18,7 +15,7 @@ import (
 type Column struct {
 	// values has NaN where the point is not usual: absentBits, or those plus one more than the point's index among the odd.
 	values []float64
-	// least and most have the widest bounds of the usual points, if lost is set.
+	// least and most have the widest bounds of the usual points, if lost is set. Until then they may be nil.
 	least, most []float64
 	lost        bool
 	odd         []oddPoint
@@ -40,6 +37,16 @@ const ColumnFloats = 3
 func ColumnIn(room []float64) Column {
 	n := len(room) / ColumnFloats
 	return Column{values: room[:n], least: room[n:][:n], most: room[2*n:][:n]}
+}
+
+// NewColumn is [ColumnIn] for memory of its own. It takes that for the widest bounds only once it needs them.
+func NewColumn(steps int) *Column { return &Column{values: make([]float64, steps)} }
+
+func (c *Column) makeRoomForLosses() {
+	if c.least == nil {
+		room := make([]float64, 2*len(c.values))
+		c.least, c.most = room[:len(c.values)], room[len(c.values):]
+	}
 }
 
 // Reset makes it so many absent points. It keeps its memory.
@@ -65,8 +72,8 @@ func (c *Column) oddAt(step int) *Point {
 	return nil
 }
 
-// eachOdd yields the odd points with their steps, in no order.
-func (c *Column) eachOdd(yield func(int, *Point) bool) {
+// EachOdd yields the odd points with their steps, in no order.
+func (c *Column) EachOdd(yield func(int, *Point) bool) {
 	for i := range c.odd {
 		o := &c.odd[i]
 		if c.oddAt(o.step) == &o.Point && !yield(o.step, &o.Point) {
@@ -105,8 +112,33 @@ func (c *Column) Presence(step int) Presence {
 }
 
 // HasPoint tells whether any point is not absent.
-func (c *Column) HasPoint() bool {
-	return slices.ContainsFunc(c.values, func(v float64) bool { return math.Float64bits(v) != absentBits })
+func (c *Column) HasPoint() bool { return c.HasPointIn(0, len(c.values)) }
+
+// HasPointIn is HasPoint for the steps from one up to another.
+func (c *Column) HasPointIn(from, to int) bool {
+	for _, v := range c.values[from:to] {
+		if math.Float64bits(v) != absentBits {
+			return true
+		}
+	}
+	return false
+}
+
+// Count returns how many of its points are not absent.
+func (c *Column) Count() int {
+	var n uint64
+	for _, v := range c.values {
+		n += oneIf(math.Float64bits(v) != absentBits)
+	}
+	return int(n)
+}
+
+// Values returns the value of each usual point, and NaN for the others. It shares the column's memory.
+func (c *Column) Values() []float64 { return c.values }
+
+// IsItsOwnBound is [Point.IsItsOwnBound] for a usual point.
+func (c *Column) IsItsOwnBound(step int) bool {
+	return !c.lost || c.most[step]-c.least[step] <= tolerance/2*math.Abs(c.values[step])
 }
 
 // Get sets a point to that of a step.
@@ -194,6 +226,7 @@ func (c *Column) Drop(step int) { c.values[step] = absent }
 
 func (c *Column) beginLosses() {
 	if !c.lost {
+		c.makeRoomForLosses()
 		copy(c.least, c.values)
 		copy(c.most, c.values)
 		c.lost = true
@@ -234,9 +267,36 @@ func (c *Column) Copy(from *Column) {
 	vector.Fill(c.values[copy(c.values, from.values):], absent)
 	c.lost, c.odd = from.lost, append(c.odd[:0], from.odd...)
 	if c.lost {
+		c.makeRoomForLosses()
 		copy(c.least, from.least)
 		copy(c.most, from.most)
 	}
+}
+
+// CopySteps sets its points from some step on to those that another column has from one step up to another.
+func (c *Column) CopySteps(first int, other *Column, from, to int) {
+	if other.lost {
+		c.beginLosses()
+	}
+	f := other.figures(from, to-from)
+	copy(c.values[first:], f.Values)
+	if c.lost {
+		copy(c.least[first:], f.Least)
+		copy(c.most[first:], f.Most)
+	}
+	for step, p := range other.EachOdd {
+		if step >= from && step < to {
+			c.Drop(first + step - from) // its value names one of the other's odd points
+			c.Put(first+step-from, p)
+		}
+	}
+}
+
+// Shorten keeps only so many steps.
+func (c *Column) Shorten(steps int) {
+	whole := *c
+	*c = *NewColumn(steps)
+	c.CopySteps(0, &whole, 0, steps)
 }
 
 // SetPoints sets its points.
@@ -257,42 +317,9 @@ func (c *Column) Spread(points []Point) {
 // DropLosses is [DropLosses] for a column.
 func (c *Column) DropLosses() {
 	c.lost = false
-	for step, p := range c.eachOdd {
+	for step, p := range c.EachOdd {
 		c.Put(step, new(p.WithoutLosses()))
 	}
-}
-
-// Read undoes [Column.Append].
-func (c *Column) Read(r *codec.Reader) {
-	c.lost, c.odd = false, c.odd[:0]
-	vector.Fill(c.values, absent)
-	var p [1]Point
-	for step := 0; step < len(c.values); step++ {
-		if len(r.B) >= 8 && step+8 <= len(c.values) && binary.LittleEndian.Uint64(r.B) == 0 {
-			r.B, step = r.B[8:], step+7
-			continue
-		}
-		ReadPoints(r, p[:])
-		c.Put(step, &p[0])
-	}
-}
-
-// Append is [AppendPoints] for a column.
-func (c *Column) Append(b []byte) []byte {
-	b = slices.Grow(b, 11*len(c.values))
-	var p Point
-	for step, v := range c.values {
-		switch {
-		case v == v && !c.lost:
-			b = binary.LittleEndian.AppendUint64(append(b, byte(Certain)), math.Float64bits(v))
-		case c.IsAbsent(step):
-			b = append(b, byte(Absent))
-		default:
-			c.Get(step, &p)
-			b = p.appendQuickly(b)
-		}
-	}
-	return b
 }
 
 // oneIf compiles to no branch.

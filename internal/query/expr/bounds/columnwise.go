@@ -53,6 +53,7 @@ func (c *Column) Combine(other *Column, quick Columnwise, single func(a, b Point
 			left[i] = byte(1<<min(steps-8*i, 8) - 1)
 		}
 	} else {
+		c.makeRoomForLosses()
 		c.lost = quick(exact.Figures{Values: c.values, Least: c.least, Most: c.most}, c.figures(0, steps), other.figures(0, steps), left) || c.lost
 	}
 	for i, some := range left {

@@ -71,7 +71,7 @@ func (h *Halves) Add(c *Column, first int) {
 	case h.how.Spells():
 		h.sheets.add(f, c.lost, func(step int) { h.how.add(h.odd.at(step), new(c.At(first+step))) })
 	}
-	for step, p := range c.eachOdd {
+	for step, p := range c.EachOdd {
 		if step >= first && step < first+h.Steps() {
 			h.how.add(h.odd.at(step-first), p)
 		}

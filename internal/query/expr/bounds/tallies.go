@@ -238,7 +238,7 @@ func (t *Tallies) Add(c *Column, onlyCounts bool) {
 	if !onlyCounts {
 		t.usual.add(f, c.lost)
 	}
-	for step, p := range c.eachOdd {
+	for step, p := range c.EachOdd {
 		if onlyCounts {
 			t.At(step).addCounted(p)
 		} else {
