@@ -35,7 +35,7 @@ type request struct {
 func (r *request) code(c *coder) {
 	codeNumbers(c, &r.Revision)
 	c.flags(&r.Final)
-	c.twoFlags(&r.Background, &r.Counted)
+	c.packedFlags(&r.Background, &r.Counted)
 	c.text(&r.Asker)
 	c.float(&r.Weight)
 	codeList(c, &r.Shards, codeNumber)
@@ -174,13 +174,21 @@ func (c *coder) flags(flags ...*bool) {
 	}
 }
 
-// twoFlags has both in the byte that the first would take.
-func (c *coder) twoFlags(first, second *bool) {
+// packedFlags has up to eight in the byte that the first would take.
+func (c *coder) packedFlags(flags ...*bool) {
+	var all byte
 	if c.out == nil {
-		both := c.in.Byte()
-		*first, *second = both&1 != 0, both&2 != 0
-	} else if c.flags(first); *second {
-		c.out[len(c.out)-1] |= 2
+		all = c.in.Byte()
+	}
+	for i, flag := range flags {
+		if c.out == nil {
+			*flag = all>>i&1 != 0
+		} else if *flag {
+			all |= 1 << i
+		}
+	}
+	if c.out != nil {
+		c.out = append(c.out, all)
 	}
 }
 

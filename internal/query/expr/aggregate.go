@@ -171,7 +171,7 @@ func (c *compiler) top(e *parser.AggregateExpr, by grouping, s scope) node {
 	if isNumber && k.Val >= 1 && k.Val <= mostSifted && !c.isJudged(e.Expr) {
 		end = ending{Top: int(k.Val), Least: !descending, By: by.set()}
 	}
-	return both(c.columnsEnding(e.Expr, s, end).then(c.spreadAll), c.node(e.Param, s.reduced()), func(v, k vector, steps int) (vector, error) {
+	return both(c.columnsEnding(e.Expr, s, end), c.node(e.Param, s.reduced()), func(v, k vector, steps int) (vector, error) {
 		if slices.ContainsFunc(k[0].Points, func(p bounds.Point) bool { return math.IsNaN(p.Lower) }) {
 			return nil, unanswerable("the k of %s is NaN: give a whole number", e.Op)
 		}
@@ -180,20 +180,56 @@ func (c *compiler) top(e *parser.AggregateExpr, by grouping, s scope) node {
 			return nil, err
 		}
 		groups := all.groups
+		demoted := make([][]demotion, len(groups)*steps) // a column takes no writes from several cores
 		err = c.eachColumn(groups, steps, func(g, step int, column *across) {
-			c.rank(judge, descending, k[0].Points[step], column, step, groups[g])
-			for k, i := range column.series {
-				if i < all.own[g] {
-					p := &groups[g][i].Points[step]
-					p.Presence, p.Missing = column.points[k].Presence, column.points[k].Missing
-				}
+			if float64(len(column.series)) <= k[0].Points[step].Lower && Variant(judge) == Plain && !column.hasUnseen(groups[g]) {
+				return
 			}
+			c.rank(judge, descending, k[0].Points[step], column, step, groups[g])
+			demoted[g*steps+step] = column.demotions(groups[g][:all.own[g]], step)
 		})
+		if err == nil {
+			err = c.each(len(groups), steps*(1+len(v)/max(len(groups), 1)), func(g int) { groups[g].demote(demoted[g*steps:][:steps]) })
+		}
 		for i := range groups {
 			groups[i] = groups[i][:all.own[i]].withoutAbsent().sorted(descending, judge)
 		}
 		return slices.Concat(groups...), err
 	})
+}
+
+// demotion is what ranking has changed in the point of a series.
+type demotion struct {
+	series   int32
+	presence bounds.Presence
+	missing  int64
+}
+
+func (a *across) hasUnseen(group vector) bool {
+	return slices.ContainsFunc(a.series, func(i int) bool { return group[i].isUnseen() })
+}
+
+// demotions compares the ranked points of a step with those of some series, which come first in their group.
+func (a *across) demotions(own vector, step int) (all []demotion) {
+	var before bounds.Point
+	for k := 0; k < len(a.series) && a.series[k] < len(own); k++ {
+		own[a.series[k]].get(step, &before)
+		if p := &a.points[k]; p.Presence != before.Presence || p.Missing != before.Missing {
+			all = append(slices.Grow(all, len(a.series)-k), demotion{int32(a.series[k]), p.Presence, p.Missing})
+		}
+	}
+	return all
+}
+
+// demote applies the demotions of each step.
+func (v vector) demote(steps [][]demotion) {
+	for step, all := range steps {
+		for _, d := range all {
+			p := v[d.series].at(step)
+			p.Presence, p.Missing = d.presence, d.missing
+			v[d.series].put(step, p)
+		}
+	}
 }
 
 // tie orders two series of equal value. An unseen one may have labels that come before any.
@@ -209,14 +245,14 @@ func (v vector) tie(i, j int) int {
 
 // sorted orders the series of one instant by the bound that is guaranteed, or else that of a judge. NaN comes last.
 func (v vector) sorted(descending bool, j judge) vector {
-	if len(v) == 0 || len(v[0].Points) != 1 {
+	if len(v) == 0 || v[0].steps() != 1 {
 		return v
 	}
 	seen := func(s Series) bounds.Point {
 		if descending {
-			return j.see(s.Points[0])
+			return j.see(s.at(0))
 		}
-		return bounds.Neg(j.see(s.Points[0]))
+		return bounds.Neg(j.see(s.at(0)))
 	}
 	slices.SortFunc(v, func(a, b Series) int {
 		p, q := seen(a), seen(b)

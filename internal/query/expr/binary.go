@@ -289,11 +289,8 @@ func (m matching) labels(b *labels.Builder, many, one labels.Labels) labels.Labe
 
 // setOperator is "and", "unless" or "or", which is the left side and the right unless the left.
 func (c *compiler) setOperator(e *parser.BinaryExpr, s scope) node {
-	by, compile := joiningBy(e.VectorMatching), c.columns
-	if e.Op == parser.LOR {
-		compile = c.node
-	}
-	return both(compile(e.LHS, s), compile(e.RHS, s), func(left, right vector, steps int) (vector, error) {
+	by := joiningBy(e.VectorMatching)
+	return both(c.columns(e.LHS, s), c.columns(e.RHS, s), func(left, right vector, steps int) (vector, error) {
 		switch e.Op {
 		case parser.LAND:
 			return left, c.depend(left, right, by, steps, bounds.Point.Needing)
@@ -326,35 +323,51 @@ func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Oper
 	return e.each(len(v), each, func(i int) {
 		own, found := index[string(by.keyOf(nil, v[i]))]
 		found = found && (!v[i].isUnseen() || v[i].open().And(by.set()).IsEmpty())
-		keepsUsual := op(bounds.Exactly(0), bounds.Exactly(0)).Presence == bounds.Certain
-		for step := range steps {
-			if v[i].isAbsent(step) {
-				continue
-			}
-			var mayMatch bounds.Point
-			for _, j := range met[i] {
-				if !there[j].isAbsent(step) && (!found || j != own) {
-					mayMatch.Presence, mayMatch.Missing = bounds.Possible, mayMatch.Missing+there[j].at(step).Missing
-				}
-			}
-			isUsual := found && there[own].column != nil && there[own].column.IsUsual(step)
-			isClear := mayMatch.Presence == bounds.Absent && (isUsual || !found || there[own].isAbsent(step))
-			switch {
-			case isClear && isUsual == keepsUsual:
-			case isClear:
-				v[i].put(step, bounds.Point{})
-			case found:
-				var match bounds.Point
-				if !there[own].isAbsent(step) {
-					match = there[own].at(step)
-				}
-				match.Presence, match.Missing = max(match.Presence, mayMatch.Presence), match.Missing+mayMatch.Missing
-				v[i].put(step, op(v[i].at(step), match))
-			default:
-				v[i].put(step, op(v[i].at(step), mayMatch))
+		var partner *Series
+		if found {
+			partner = &there[own]
+		}
+		others := make([]*Series, 0, len(met[i]))
+		for _, j := range met[i] {
+			if !found || j != own {
+				others = append(others, &there[j])
 			}
 		}
+		v[i].depend(partner, others, op)
 	})
+}
+
+// depend is [evaluation.depend] for one series, given the partner that certainly matches it, or nil, and the others that may.
+func (s *Series) depend(partner *Series, others []*Series, op bounds.Operator) {
+	keepsUsual := op(bounds.Exactly(0), bounds.Exactly(0)).Presence == bounds.Certain
+	var values []float64
+	if partner != nil && partner.column != nil {
+		values = partner.column.Values()
+	}
+	for step := range s.steps() {
+		if s.isAbsent(step) {
+			continue
+		}
+		var mayMatch bounds.Point
+		for _, other := range others {
+			if !other.isAbsent(step) {
+				mayMatch.Presence, mayMatch.Missing = bounds.Possible, mayMatch.Missing+other.at(step).Missing
+			}
+		}
+		isUsual := values != nil && values[step] == values[step]
+		isThere := isUsual || partner != nil && !partner.isAbsent(step)
+		switch isClear := mayMatch.Presence == bounds.Absent && isUsual == isThere; {
+		case isClear && isUsual == keepsUsual:
+		case isClear:
+			s.drop(step)
+		case isThere:
+			match := partner.at(step)
+			match.Presence, match.Missing = max(match.Presence, mayMatch.Presence), match.Missing+mayMatch.Missing
+			s.put(step, op(s.at(step), match))
+		default:
+			s.put(step, op(s.at(step), mayMatch))
+		}
+	}
 }
 
 // anyOf returns, for each group, a series whose points are there if any of the group's is. Their values mean nothing.
@@ -383,7 +396,7 @@ func (e *evaluation) union(left, right vector, by grouping, steps int) (vector, 
 	if err := e.each(len(twins), steps, func(i int) {
 		for step, p := range spares[i].Points {
 			if p.Presence != bounds.Absent {
-				twins[i].Points[step] = bounds.Either(twins[i].Points[step], p)
+				twins[i].put(step, bounds.Either(twins[i].at(step), p))
 			}
 		}
 	}); err != nil {
@@ -395,9 +408,8 @@ func (e *evaluation) union(left, right vector, by grouping, steps int) (vector, 
 // spares takes those points from the right side that nothing on the left matches but a possible one with the same labels.
 // It returns them beside those twins.
 func (e *evaluation) spares(left, right vector, by grouping, steps int) (twins, spares vector, _ error) {
-	isPossible := func(p bounds.Point) bool { return p.Presence == bounds.Possible }
 	doubted, places := everyLabel.split(slices.DeleteFunc(slices.Clone(left), func(s Series) bool {
-		return s.isUnseen() || !slices.ContainsFunc(s.Points, isPossible)
+		return s.isUnseen() || !s.hasPossible()
 	}))
 	var paired vector
 	for i := 0; i < len(right) && len(doubted) > 0; i++ {
@@ -426,10 +438,11 @@ func (e *evaluation) spares(left, right vector, by grouping, steps int) (twins, 
 	}
 	return twins, spares, e.each(len(twins), each, func(i int) {
 		own := counts[index[string(by.key(nil, twins[i].Labels))]]
-		for step, p := range twins[i].Points {
+		for step, p := range twins[i].eachOdd {
 			hasAny := func(group int) bool { return counts[group].Points[step].Lower > 0 }
-			if isPossible(p) && own.Points[step].Lower == 1 && !slices.ContainsFunc(rivals[i], hasAny) {
-				spares[i].Points[step], paired[i].Points[step] = paired[i].Points[step], bounds.Point{}
+			if p.Presence == bounds.Possible && own.Points[step].Lower == 1 && !slices.ContainsFunc(rivals[i], hasAny) {
+				spares[i].Points[step] = paired[i].at(step)
+				paired[i].drop(step)
 			}
 		}
 	})

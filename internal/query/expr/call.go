@@ -76,7 +76,7 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 	case "sort", "sort_desc":
 		judge := c.judgeOf(e.Args[0], s, true)
 		c.ordered = c.ordered || !s.inner
-		return c.node(e.Args[0], s).then(func(v vector) (vector, error) { return v.sorted(name != "sort", judge), nil })
+		return c.columns(e.Args[0], s).then(func(v vector) (vector, error) { return v.sorted(name != "sort", judge), nil })
 	case "absent", "absent_over_time":
 		return c.absent(Unwrap(e.Args[0]), s.reduced())
 	case "label_replace", "label_join":

@@ -53,6 +53,23 @@ func (s *Series) put(step int, p bounds.Point) {
 	}
 }
 
+func (s *Series) drop(step int) {
+	if s.column != nil {
+		s.column.Drop(step)
+	} else {
+		s.Points[step] = bounds.Point{}
+	}
+}
+
+func (s *Series) hasPossible() bool {
+	for _, p := range s.eachOdd {
+		if p.Presence == bounds.Possible {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Series) hasPoint() bool { return s.hasPointIn(0, s.steps()) }
 
 func (s *Series) hasPointIn(from, to int) bool {

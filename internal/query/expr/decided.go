@@ -4,15 +4,11 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
-
-	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 )
 
 // Decided reports whether no missing reading can change which points there are.
 func (r *Result) Decided() bool {
-	return !r.ruled && !slices.ContainsFunc(r.Series, func(s Series) bool {
-		return slices.ContainsFunc(s.Points, func(p bounds.Point) bool { return p.Presence == bounds.Possible })
-	})
+	return !r.ruled && !slices.ContainsFunc(r.Series, func(s Series) bool { return s.hasPossible() })
 }
 
 // hasCondition reports whether any part of an expression compares values, or asks which series there are.

@@ -36,6 +36,7 @@ type Archive interface {
 	Points(ctx context.Context, asker string, q *points.Question, use func([]points.Row) error) error
 	Parts(ctx context.Context, asker string, parts []query.Part) (_ []query.PartAnswer, release func(), _ error)
 	Vouch(ctx context.Context, asker string, questions []*points.Question, block int64) (*query.Voucher, error)
+	SeriesEach(q *points.Question) (series int, isKnown bool)
 	OverruledMatchers(ctx context.Context, c query.SeriesChoice) ([]int, error)
 	CheckUnambiguous(ctx context.Context, c query.SeriesChoice, label string, grouped bool) error
 	// Targets, Narrow and Run work in the asker's share of the cores.
@@ -213,6 +214,8 @@ type evaluation struct {
 	overflowed, manyNames bool
 	// instancesRepeat and notInParts are likewise for [evaluation.withoutParts].
 	instancesRepeat, notInParts bool
+	// guessedSeries and countsSeries are for [evaluation.countManySeries].
+	guessedSeries, countsSeries bool
 	// answers has what the replicas have given, by the plan of their parts' first leaves.
 	answers map[*plan]*query.PartAnswer
 	// found tells, by the name of each selector with series, whether it has found any.
@@ -304,6 +307,8 @@ func (e *evaluation) evaluate() (*Result, error) {
 		switch {
 		case errors.Is(err, errOverflow):
 			e.overflowed = true
+		case e.guessedSeries && (wire.HasCode(err, wire.CodeTooLarge) || wire.HasCode(err, query.CodeNotInParts)):
+			e.guessedSeries, e.countsSeries = false, true
 		case e.withoutParts(err):
 		case errors.Is(err, errManyNames):
 			e.manyNames = true

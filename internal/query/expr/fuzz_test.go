@@ -58,6 +58,8 @@ func (a emptyArchive) Parts(ctx context.Context, asker string, parts []query.Par
 	return answers, func() {}, nil
 }
 
+func (emptyArchive) SeriesEach(*points.Question) (int, bool) { return 0, false }
+
 func (emptyArchive) Vouch(context.Context, string, []*points.Question, int64) (*query.Voucher, error) {
 	return nil, query.ErrNoVoucher
 }

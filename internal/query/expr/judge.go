@@ -144,7 +144,7 @@ func (e *evaluation) filterOperator(f filter) stepOperator {
 // rank lowers the presence of a group's points at one instant to that of being in a top-k. It overwrites their values.
 func (e *evaluation) rank(j judge, descending bool, k bounds.Point, at *across, step int, group vector) {
 	column, most := at.points, []float64(nil)
-	if slices.ContainsFunc(at.series, func(i int) bool { return group[i].isUnseen() }) {
+	if at.hasUnseen(group) {
 		most = make([]float64, len(column))
 		for place, i := range at.series {
 			most[place] = group[i].most(step)

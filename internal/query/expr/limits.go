@@ -7,6 +7,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -221,6 +222,7 @@ func (l *leaf) travelling() float64 {
 }
 
 // countManySeries asks the replicas how many series each leaf has, if they may be too many for one stretch. Only they know.
+// It spares that round trip if they have lately been few. Should they then be too many, the next attempt counts them.
 func (e *evaluation) countManySeries(p *program, whole Instants) error {
 	const manyEach = 256 // series of a target
 	for _, l := range p.leaves {
@@ -230,6 +232,12 @@ func (e *evaluation) countManySeries(p *program, whole Instants) error {
 		at, _ := l.scope.when(whole)
 		isFew := l.plan.across != "" && !(machineMark | instanceMark).within(newGrouping(l.plan.grouping, l.plan.without).set()).tellMachinesApart()
 		if isFew || l.survey.sources*manyEach*float64(at.Count)*l.travelling() <= float64(cmp.Or(e.StretchPoints, defaultStretchPoints)) {
+			continue
+		}
+		each, isKnown := e.Archive.SeriesEach(&points.Question{Metrics: l.plan.Names, Matchers: l.plan.Machines})
+		expected := l.survey.sources * float64(each)
+		if isKnown && !e.countsSeries && 4*expected*float64(at.Count) <= float64(cmp.Or(e.StretchPoints, defaultStretchPoints)) {
+			e.guessedSeries = true
 			continue
 		}
 		n, err := e.countSeries(l.plan, l.span(whole), l.survey.horizon)

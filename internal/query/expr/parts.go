@@ -284,17 +284,27 @@ func (e *evaluation) seriesOfPart(p *part) node {
 			return nil, err
 		}
 		defer release()
-		if p.order.Ending.Top > 0 && len(rows) > p.order.Ending.Top {
+		end := p.order.Ending
+		isSifted, areFew := end.Top > 0 && len(rows) > end.Top, len(rows)*at.Count <= mostSiftedAsSeries
+		if isSifted && !areFew {
 			rows, err = e.contenders(rows, p.order.Ending, at.Count)
 		}
 		err = cmp.Or(err, p.order.checkRows(int64(len(rows))))
 		if err != nil {
 			return nil, err
 		}
-		return e.seriesOf(rows, at.Count, func(s *Series, row points.Row) error {
+		v, err := e.seriesOf(rows, at.Count, func(s *Series, row points.Row) error {
 			e.setAbsent(s, at.Count)
 			return s.receive(row.Data()[0])
 		})
+		if err != nil || !isSifted || !areFew {
+			return v, err
+		}
+		err = e.inRuns(1, len(v)*at.Count/8, func(int, int) error {
+			v = e.sift(newSieve(end, at.Count), v)
+			return nil
+		})
+		return v, err
 	}
 }
 

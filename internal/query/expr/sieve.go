@@ -24,6 +24,9 @@ type sieve struct {
 // A sieve is for a k up to mostSifted, and keeps up to mostBars.
 const mostSifted, mostBars = 100, 1 << 19
 
+// mostSiftedAsSeries is how many points the asked node makes series of before it sifts them. It sifts more as rows, which is slower.
+const mostSiftedAsSeries = 1 << 18
+
 // newSieve returns nil for another ending than a top-k.
 func newSieve(end ending, steps int) *sieve {
 	if end.Top == 0 {

@@ -30,7 +30,7 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s
 	asked, _ := above(c.At)
 	c.assumed = append(c.assumed, fmt.Sprint(paces.samplings(unshifted.of(asked))))
 	c.leaves = append(c.leaves, &leaf{scope: s})
-	operand, pruned := c.node(e.Expr, s), c.prunings[e].repeats
+	operand, pruned := c.columns(e.Expr, s), c.prunings[e].repeats
 	return func(w *windows) (all vector, _ error) {
 		samplings, changes := paces.samplings(unshifted.of(w.at))
 		if changes > maxChanges {
@@ -40,7 +40,7 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s
 		first, rows := 0, map[string][]int{}
 		for _, sampling := range samplings {
 			some := *w
-			some.ends, some.parameter, some.at = w.ends.after(first).head(sampling.steps), w.parameter[first:], w.at.after(first).head(sampling.steps)
+			some.ends, some.parameter, some.at = w.ends.after(first).head(sampling.steps), w.parameter[min(first, len(w.parameter)):], w.at.after(first).head(sampling.steps)
 			v, err := c.sample(operand, &some, first, sampling.resolution)
 			if err != nil || len(samplings) == 1 {
 				return v, err
@@ -74,6 +74,7 @@ func (e *evaluation) extend(all vector, rows map[string][]int, pieces vector, fi
 		return nil, err
 	}
 	for i, piece := range pieces {
+		piece.spread(newPoints)
 		if at[i] >= had {
 			all[at[i]].Points = make([]bounds.Point, steps)
 		}
@@ -108,22 +109,32 @@ func (e *evaluation) sample(operand node, w *windows, first int, resolution int6
 	if err != nil {
 		return nil, err
 	}
-	own, err := e.throughTime(v)
+	gaps, err := e.throughTime(v)
 	if err := cmp.Or(err, e.reserve(0, len(v), w.ends.Count)); err != nil {
 		return nil, err
 	}
-	return v, e.inRuns(len(v), inside.Count+w.visits(int(w.length/resolution)), func(from, to int) (err error) {
-		subquery := w.ofSubquery()
+	var spans []stepRange
+	if gaps != nil {
+		spans = w.spansIn(inside)
+	}
+	return v, e.inRuns(len(v), inside.Count+w.visits(int(w.length/resolution)), func(from, to int) error {
+		subquery, spare := w.ofSubquery(), new(bounds.Column)
 		for i := from; i < to; i++ {
-			if v[i].isUnseen() {
-				v[i].unseen = v[i].unseen.inWindows(v[i].Points, inside, w)
+			s, results := &v[i], e.newColumn(w.ends.Count)
+			if s.isUnseen() {
+				s.unseen = s.unseen.inWindows(s.Points, spans)
 			}
-			v[i].Points, err = subquery.Apply(e.ctx, v[i].Points, inside.First, inside.Step)
+			results.SetAbsent()
+			err := subquery.Apply(e.ctx, results, s.Column(spare), inside.First, inside.Step)
 			if err != nil {
 				return err
 			}
-			if own != nil {
-				w.keepOwn(v[i].Points, own[i], inside)
+			s.Points, s.column = nil, results
+			if gaps != nil {
+				s.dropWithin(gaps[i], spans)
+			}
+			if s.isUnseen() {
+				s.spread(e.roomFor)
 			}
 		}
 		return nil

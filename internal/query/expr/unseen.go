@@ -394,8 +394,8 @@ func orElse(into *bounds.Point, p bounds.Point) {
 }
 
 // throughTime prepares the series of a subquery for windows. One series may fit other unseen ones at other instants. If there
-// are any, it returns the steps at which each series has a point of its own.
-func (e *evaluation) throughTime(v vector) (own [][]int32, _ error) {
+// are any, it returns the steps at which each series has no point of its own.
+func (e *evaluation) throughTime(v vector) (gaps [][]stepRange, _ error) {
 	if !v.hasUnseen() {
 		return nil, nil
 	}
@@ -406,39 +406,58 @@ func (e *evaluation) throughTime(v vector) (own [][]int32, _ error) {
 		}
 		hidden[i].Points = slices.Clone(hidden[i].Points)
 	}
-	steps := len(v[0].Points)
-	if err := e.hold(e.held + 4*int64(len(v)*steps)); err != nil {
+	steps := v[0].steps()
+	if err := e.hold(e.held + 8*int64(len(v)*steps)); err != nil {
 		return nil, err
 	}
-	own = make([][]int32, len(v))
+	gaps = make([][]stepRange, len(v))
 	err := e.each(len(v), steps, func(i int) {
-		for step, p := range v[i].Points {
-			if p.Presence != bounds.Absent {
-				own[i] = append(own[i], int32(step))
+		for step := 0; step < steps; step++ {
+			from := step
+			for step < steps && v[i].isAbsent(step) {
+				step++
+			}
+			if from < step {
+				gaps[i] = append(gaps[i], stepRange{from, step})
 			}
 		}
 	})
-	return own, cmp.Or(err, e.lend(v, hidden))
+	return gaps, cmp.Or(err, e.lend(v, hidden))
 }
 
-// keepOwn drops the points of the windows that hold none of some steps. There the series is among the unseen.
-func (w *windows) keepOwn(points []bounds.Point, steps []int32, at Instants) {
-	for i := range points {
-		first, _ := slices.BinarySearch(steps, int32(at.upTo(w.ends.At(i)-w.length)))
-		if first == len(steps) || int(steps[first]) >= at.upTo(w.ends.At(i)) {
-			points[i] = bounds.Point{}
+// spansIn returns the steps of a subquery that each window holds.
+func (w *windows) spansIn(at Instants) []stepRange {
+	spans := make([]stepRange, w.ends.Count)
+	for i := range spans {
+		spans[i] = stepRange{at.upTo(w.ends.At(i) - w.length), at.upTo(w.ends.At(i))}
+	}
+	return spans
+}
+
+// dropWithin drops the points of the windows whose steps all lie in one of some gaps. There the series is among the unseen.
+func (s *Series) dropWithin(gaps, windows []stepRange) {
+	for i, window := range windows {
+		for len(gaps) > 0 && gaps[0].to < window.to {
+			gaps = gaps[1:]
+		}
+		if len(gaps) > 0 && gaps[0].from <= window.from {
+			s.drop(i)
 		}
 	}
 }
 
 // inWindows returns what the series stands for in some windows, given its points.
-func (u *unseen) inWindows(inside []bounds.Point, at Instants, w *windows) *unseen {
-	most := make([]float64, w.ends.Count)
-	for i := range most {
-		for step := at.upTo(w.ends.At(i) - w.length); step < at.upTo(w.ends.At(i)); step++ {
-			if inside[step].Presence != bounds.Absent {
-				most[i] += u.most[step]
-			}
+func (u *unseen) inWindows(inside []bounds.Point, windows []stepRange) *unseen {
+	most, first := make([]float64, len(windows)), 0
+	for step := range inside {
+		if inside[step].Presence == bounds.Absent {
+			continue
+		}
+		for first < len(windows) && windows[first].to <= step {
+			first++
+		}
+		for i := first; i < len(windows) && windows[i].from <= step; i++ {
+			most[i] += u.most[step]
 		}
 	}
 	return opening(u.open, most)

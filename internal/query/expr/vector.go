@@ -235,27 +235,35 @@ func (v vector) merged() (vector, error) {
 	groups, _ := everyLabel.split(v)
 	v = v[:len(groups)]
 	for i, group := range groups {
-		for k := 0; k < len(group) && len(group) > 1; k++ {
-			group[k].spread(newPoints)
-		}
 		v[i] = group[0]
 		if len(group) > 1 && v[i].isUnseen() {
 			v[i].unseen = &unseen{open: v[i].unseen.open, most: mostOf(group), besides: besidesAll(group)}
 		}
 		for _, other := range group[1:] {
 			v[i].passAlso(other)
-			for step, p := range other.Points {
-				into := &v[i].Points[step]
-				if into.Presence == bounds.Certain && p.Presence == bounds.Certain {
-					return nil, unanswerable("two series of a result have the labels %.200s at one instant: "+
-						"keep a label that tells them apart, or match with group_left or group_right",
-						other.Labels.String())
-				}
-				*into = bounds.OneOf(*into, p)
+			if !v[i].takeIn(&other) {
+				return nil, unanswerable("two series of a result have the labels %.200s at one instant: "+
+					"keep a label that tells them apart, or match with group_left or group_right",
+					other.Labels.String())
 			}
 		}
 	}
 	return v, nil
+}
+
+// takeIn adds the points of another series with the same labels. It fails if both certainly have one at a step.
+func (s *Series) takeIn(other *Series) bool {
+	for step := range other.steps() {
+		if other.isAbsent(step) {
+			continue
+		}
+		own, p := s.at(step), other.at(step)
+		if own.Presence == bounds.Certain && p.Presence == bounds.Certain {
+			return false
+		}
+		s.put(step, bounds.OneOf(own, p))
+	}
+	return true
 }
 
 // namingLabels say what a value means. Prometheus drops them together, and joins series without regard to them.

@@ -63,7 +63,7 @@ func (q *Question) costOf(s *catalog.Source) time.Duration {
 	}
 	cost := seriesCost + time.Duration(slots)*sampleCost + time.Duration(q.Buckets)*pointCost
 	if s.Target != nil {
-		series, _ := q.SeriesEach.known()
+		series, _ := q.SeriesEach.Known()
 		cost *= time.Duration(1 + series) // its times cost as much as a series
 	}
 	return cost

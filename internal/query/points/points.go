@@ -50,6 +50,8 @@ type Question struct {
 	Tally bool
 	// OnlyCounts says that the tallies need no sums. A node may ignore that.
 	OnlyCounts bool
+	// InColumns says that the asked node can read tallies in columns. A node may ignore that too.
+	InColumns bool
 	// MaxRows is the most that the answer may have.
 	MaxRows int64
 	// Cuts gives a list that has more its first MaxRows, in the order of their labels. Otherwise it is refused.

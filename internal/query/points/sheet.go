@@ -101,7 +101,11 @@ func (w *Worker) writeTallies(key []byte, row *bounds.Tallies) error {
 	if w.Taker != nil {
 		return w.Taker.TakeTallies(Row{key: key}, row)
 	}
-	w.data = row.Append(w.data[:0])
+	if w.InColumns {
+		w.data = row.Append(w.data[:0])
+	} else {
+		w.data = row.AppendEach(w.data[:0])
+	}
 	row.Release()
 	return w.write(key, w.data)
 }

@@ -36,8 +36,8 @@ func (w *Widths) Of(q *Question) Width {
 	return Width{&w.slots[sum%uint64(len(w.slots))], sum>>32 | 1}
 }
 
-// known returns the width, if it has been learned.
-func (w Width) known() (series int, isKnown bool) {
+// Known returns the width, if it has been learned.
+func (w Width) Known() (series int, isKnown bool) {
 	if w.slot == nil {
 		return usualSeries, false
 	}
@@ -54,7 +54,7 @@ func (w Width) learn(series, targets int) {
 		return
 	}
 	found := min((series+targets-1)/targets, 1<<20)
-	before, isKnown := w.known()
+	before, isKnown := w.Known()
 	if isKnown {
 		found = max(found, (7*before+found)/8)
 	}

@@ -199,16 +199,17 @@ func (w *Worker) shapeOf(window *bounds.Window, step int) shape {
 	if len(window.Doubts) != 1 || w.Function == bounds.LastTime {
 		return shape{}
 	}
-	s := shape{Doubt: window.Doubts[0], missing: window.Missing, parameter: w.parameterAt(step)}
+	s := shape{Doubt: window.Doubts[0], missing: window.Missing, parameter: parameterAt(w.Parameter, step)}
 	s.First, s.Last = 0, 0
 	return s
 }
 
-func (w *Worker) parameterAt(step int) bounds.Point {
-	if len(w.Parameter) == 0 {
+// parameterAt returns that of a step. Without any, it is 0.
+func parameterAt(parameter []bounds.Point, step int) bounds.Point {
+	if len(parameter) == 0 {
 		return bounds.Exactly(0)
 	}
-	return w.Parameter[step]
+	return parameter[step]
 }
 
 func (w *Worker) cut(step int) *bounds.Window {
@@ -219,7 +220,7 @@ func (w *Worker) cut(step int) *bounds.Window {
 
 // call returns the function of the window that was last cut.
 func (w *Worker) call(step int) bounds.Point {
-	return w.windows.caller.Call(w.windows.function, &w.windows.window, w.parameterAt(step))
+	return w.windows.caller.Call(w.windows.function, &w.windows.window, parameterAt(w.Parameter, step))
 }
 
 // windowCost is the rough processor time for a function of a window, beside that for its samples.

@@ -1,6 +1,7 @@
 package bounds
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -119,62 +120,79 @@ func mean(points []Point) Point {
 	}
 	lower, below := leastMean(points, func(p Point) float64 { return p.Lower })
 	negated, above := leastMean(points, func(p Point) float64 { return -p.Upper })
+	return total.meanBetween(lower, below, negated, above)
+}
+
+// meanBetween gives the plain sum of some points the bounds of their mean, of which the upper one is negated.
+func (p Point) meanBetween(lower float64, below exact.Side, negated float64, above exact.Side) Point {
 	if lower > -negated {
-		return total.unknown()
+		return p.unknown()
 	}
-	return total.within(lower, -negated, total.MayBeNaN).Rounded(model.Rounding(below&exact.Below | above.Opposite()&exact.Above))
+	return p.within(lower, -negated, p.MayBeNaN).Rounded(model.Rounding(below&exact.Below | above.Opposite()&exact.Above))
 }
 
-// leastMean takes in the possible points, least first, for as long as they lower the mean.
+// leastMean is [meanTerms.least] for one value of each point. NaN counts as −∞.
 func leastMean(points []Point, value func(Point) float64) (float64, exact.Side) {
-	certain, possible := splitValues(points, value)
-	var total exact.Sum
-	var infinite float64 // the sum of those terms
-	var n int64
-	add := func(v float64) {
-		if n++; finite(v) {
-			total = total.Add(exact.Of(v))
-		} else {
-			infinite += v
-		}
-	}
-	mean := func() float64 {
-		f, _ := total.Over(max(n, 1))
-		return f + infinite
-	}
-	lowers := func(v float64) bool {
-		m := mean()
-		return v < m || v == m && finite(v) && exact.Of(v).Times(n).Less(total)
-	}
-	for _, v := range certain {
-		add(v)
-	}
-	for _, v := range possible {
-		if n > 0 && !lowers(v) {
-			break
-		}
-		add(v)
-	}
-	_, side := total.Figure(max(n, 1))
-	return mean(), side
-}
-
-// splitValues returns one value of each point, for the certain ones and, sorted, for the others. NaN counts as −∞.
-func splitValues(points []Point, value func(Point) float64) (certain, possible []float64) {
-	certain = make([]float64, 0, len(points))
+	var certain meanTerms
+	var room [16]repeated
+	possible := room[:0]
 	for _, p := range points {
 		v := value(p)
 		if v != v {
 			v = -inf
 		}
-		if p.Presence == Certain {
-			certain = append(certain, v)
-		} else {
-			possible = append(possible, v)
+		switch last := len(possible) - 1; {
+		case p.Presence == Certain:
+			certain.add(repeated{v, 1})
+		case last >= 0 && possible[last].value == v:
+			possible[last].times++
+		default:
+			possible = append(possible, repeated{v, 1})
 		}
 	}
-	slices.Sort(possible)
-	return certain, possible
+	return certain.least(possible)
+}
+
+// repeated is a term that comes several times.
+type repeated struct {
+	value float64
+	times int64
+}
+
+// meanTerms is the terms of a mean.
+type meanTerms struct {
+	finite exact.Sum
+	count  int64
+	// infinite is the sum of those terms.
+	infinite float64
+}
+
+func (m *meanTerms) add(term repeated) {
+	switch {
+	case !finite(term.value):
+		m.infinite, term.times = m.infinite+term.value, 1 // more change nothing
+	case term.times == 1:
+		m.finite.AddReading(term.value)
+	default:
+		m.finite = m.finite.Add(exact.Of(term.value).Times(term.times))
+	}
+	m.count += term.times
+}
+
+// least takes in some possible terms, least first, for as long as they lower the mean. It sorts them.
+func (m meanTerms) least(possible []repeated) (float64, exact.Side) {
+	slices.SortFunc(possible, func(a, b repeated) int { return cmp.Compare(a.value, b.value) })
+	for _, term := range possible {
+		mean, _ := m.finite.Over(max(m.count, 1))
+		mean += m.infinite
+		lowers := term.value < mean || term.value == mean && finite(mean) && exact.Of(mean).Times(m.count).Less(m.finite)
+		if m.count > 0 && !lowers {
+			break
+		}
+		m.add(term)
+	}
+	mean, side := m.finite.Figure(max(m.count, 1))
+	return mean + m.infinite, side
 }
 
 // greatest and least ignore NaN, unless there is nothing else.

@@ -102,8 +102,29 @@ func (p *Point) ends(rising bool) (first, last float64) {
 	return last, first
 }
 
-func product(a, b Point) Point  { return Mul(a, b).scaled(a, b, exact.Product) }
-func quotient(a, b Point) Point { return Div(a, b).scaled(a, b, exact.Quotient) }
+func product(a, b Point) Point {
+	if a.isOrdinaryRange() && b.isOrdinaryRange() {
+		return a.Needing(b).fromEnds(exact.Product, b.Lower, b.Upper)
+	}
+	return Mul(a, b).scaled(a, b, exact.Product)
+}
+
+func quotient(a, b Point) Point {
+	if a.isOrdinaryRange() && b.isOrdinaryRange() {
+		return a.Needing(b).fromEnds(exact.Quotient, b.Upper, b.Lower)
+	}
+	return Div(a, b).scaled(a, b, exact.Quotient)
+}
+
+// isOrdinaryRange tells whether a point is a number above 0, with which no product or quotient of its like overflows or underflows.
+func (p *Point) isOrdinaryRange() bool { return p.Lower > 0x1p-500 && p.Upper < 0x1p500 && !p.MayBeNaN }
+
+// fromEnds is [Point.scaled] for such points, given the other operand for the lower bound and for the upper one.
+func (p Point) fromEnds(f func(x, y float64) (float64, exact.Side), forLower, forUpper float64) Point {
+	lower, below := f(p.Lower, forLower)
+	upper, above := f(p.Upper, forUpper)
+	return p.within(lower, upper, false).between(stepped(lower, below&exact.Below), stepped(upper, above&exact.Above))
+}
 
 // carrying is passingOn for an operator.
 func (op Operator) carrying(a, b Point) Point {

@@ -225,26 +225,47 @@ const (
 	hasRest
 )
 
-// Append appends the tally.
-func (t *Tally) Append(b []byte) []byte {
-	head := len(b)
-	b = append(b, 0)
-	if t.count > 0 {
-		b[head] |= hasSum
-		b = t.sum.Append(binary.AppendUvarint(b, uint64(t.count)))
+// sumSpelling appends a sum.
+type sumSpelling func(sum *exact.Sum, b []byte) []byte
+
+// briefly is the spelling that every version reads.
+func briefly(sum *exact.Sum, b []byte) []byte { return sum.Append(b) }
+
+// wordsTag begins the three words of a sum. No brief sum begins so.
+const wordsTag = 0xff
+
+// inWords takes more bytes, but no division.
+func inWords(sum *exact.Sum, b []byte) []byte {
+	if exact.AnyWide(sum) || *sum == (exact.Sum{}) {
+		return sum.Append(b)
 	}
-	if t.lossy > 0 {
-		b[head] |= hasLoss
-		b = t.lost.Append(binary.AppendUvarint(b, uint64(t.lossy)))
-	}
-	if u := t.rest; u != nil {
-		b[head] |= hasRest
-		b = binary.AppendUvarint(u.any.Append(u.possible.append(u.certain.append(b))), uint64(u.missing))
+	b = append(b, wordsTag)
+	for _, word := range sum.Words() {
+		b = binary.LittleEndian.AppendUint64(b, word)
 	}
 	return b
 }
 
-// Receive joins a tally that [Tally.Append] has written.
+// append appends the tally.
+func (t *Tally) append(b []byte, spell sumSpelling) []byte {
+	head := len(b)
+	b = append(b, 0)
+	if t.count > 0 {
+		b[head] |= hasSum
+		b = spell(&t.sum, binary.AppendUvarint(b, uint64(t.count)))
+	}
+	if t.lossy > 0 {
+		b[head] |= hasLoss
+		b = spell(&t.lost, binary.AppendUvarint(b, uint64(t.lossy)))
+	}
+	if u := t.rest; u != nil {
+		b[head] |= hasRest
+		b = binary.AppendUvarint(u.any.Append(u.possible.append(u.certain.append(b, spell), spell)), uint64(u.missing))
+	}
+	return b
+}
+
+// Receive joins a tally that [Tally.append] has written.
 func (t *Tally) Receive(r *codec.Reader) {
 	var o Tally
 	head := r.Byte()
@@ -259,8 +280,8 @@ func (t *Tally) Receive(r *codec.Reader) {
 	}
 }
 
-func (t *terms) append(b []byte) []byte {
-	b = t.most.Append(t.least.Append(t.upper.Append(t.lower.Append(t.shape().Append(b)))))
+func (t *terms) append(b []byte, spell sumSpelling) []byte {
+	b = spell(&t.most, spell(&t.least, spell(&t.upper, spell(&t.lower, t.shape().Append(b)))))
 	return AppendFloat(b, t.count)
 }
 
@@ -270,6 +291,10 @@ func readTerms(r *codec.Reader) terms {
 }
 
 func readSum(r *codec.Reader) exact.Sum {
+	if b := r.B; len(b) > 24 && b[0] == wordsTag {
+		r.B = b[25:]
+		return exact.OfWords(binary.LittleEndian.Uint64(b[1:]), binary.LittleEndian.Uint64(b[9:]), binary.LittleEndian.Uint64(b[17:]))
+	}
 	sum, length := exact.Read(r.B)
 	if length == 0 {
 		r.Fail()

@@ -2,9 +2,11 @@ package bounds
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
@@ -240,6 +242,42 @@ func (c *Column) figures(first, steps int) exact.Figures {
 		return exact.Figures{Values: values, Least: values, Most: values}
 	}
 	return exact.Figures{Values: values, Least: c.least[first:][:steps], Most: c.most[first:][:steps]}
+}
+
+// Samples sorts the points of a subquery, which are a step apart from some time on. It appends the complete points that have one
+// value to some figures, with their times, and a hole for each other point. It tells whether any of the former has lost something.
+func (c *Column) Samples(f *exact.Figures, times *[]int64, holes *[]model.Hole, first, step int64) (lost bool) {
+	all, done := c.figures(0, c.Len()), 0
+	takeUsual := func(end int) {
+		f.Values, f.Least, f.Most = append(f.Values, all.Values[done:end]...), append(f.Least, all.Least[done:end]...), append(f.Most, all.Most[done:end]...)
+		for i := done; i < end; i++ {
+			*times = append(*times, first+int64(i)*step)
+		}
+		lost, done = lost || c.lost && !slices.Equal(all.Least[done:end], all.Most[done:end]), end+1
+	}
+	for i := range c.EachUnusual {
+		takeUsual(i)
+		switch p, t := c.oddAt(i), first+int64(i)*step; {
+		case p == nil:
+		case p.exact() && p.Missing == 0:
+			least, most := p.widestBounds()
+			f.Values, f.Least, f.Most, *times, lost = append(f.Values, p.Lower), append(f.Least, least), append(f.Most, most), append(*times, t), lost || p.lost
+		default:
+			*holes = append(*holes, model.Hole{From: t, To: t + 1})
+		}
+	}
+	takeUsual(c.Len())
+	return lost
+}
+
+// HasOddLosses tells whether any odd point has lost something.
+func (c *Column) HasOddLosses() bool {
+	for _, p := range c.EachOdd {
+		if p.lost {
+			return true
+		}
+	}
+	return false
 }
 
 // Pick sets the points of an absent column to the values with some indexes. A negative index leaves its point absent. So does

@@ -64,7 +64,7 @@ func TestAnOperatorOnColumnsGivesWhatItDoesOnEachPoint(t *testing.T) {
 		quick  Columnwise
 		single Operator
 	}
-	all := map[string]ways{"%": {nil, remainder}}
+	all := map[string]ways{"atan2": {nil, Operators["atan2"]}}
 	for name, quick := range Arithmetic {
 		all[name] = ways{quick, Operators[name]}
 		all["flipped "+name] = ways{quick.Flipped(), func(a, b Point) Point { return Operators[name](b, a) }}
@@ -130,6 +130,41 @@ func TestAQuickFunctionGivesWhatItsWayForSinglePointsDoes(t *testing.T) {
 	}
 }
 
+func TestAPowerOfAColumnGivesWhatItDoesOnEachPoint(t *testing.T) {
+	random, slow := rand.New(rand.NewPCG(9, 10)), 0
+	for range 1000 {
+		points, exponent := drawColumn(random, 40, false), Exactly([]float64{2, 2, 3, 1, 7, 0.5, -1}[random.IntN(7)])
+		column := packed(points)
+		column.Combine(packed(slices.Repeat([]Point{exponent}, 40)), Arithmetic["^"], func(a, b Point, _ int) Point {
+			slow++
+			return Operators["^"](a, b)
+		})
+		for step, got := range spreadOut(column) {
+			if want := Operators["^"](points[step], exponent); points[step].Presence != Absent && !areSame(got, want) {
+				t.Fatalf("%v ^ %v is %v, want %v", points[step], exponent.Lower, got, want)
+			}
+		}
+	}
+	if slow > 1000*40*2/3 {
+		t.Errorf("%d points were left", slow)
+	}
+}
+
+func TestCopiedStepsAreThoseOfTheOtherColumn(t *testing.T) {
+	random := rand.New(rand.NewPCG(11, 12))
+	for range 500 {
+		want, others := drawColumn(random, 30, false), drawColumn(random, 30, false)
+		column, first, from, n := NewColumn(30), random.IntN(15), random.IntN(15), random.IntN(16)
+		column.SetPoints(want)
+		column.CopySteps(first, packed(others), from, from+n)
+		column.Shorten(25)
+		copy(want[first:], others[from:from+n])
+		if got := spreadOut(column); !slices.EqualFunc(got, want[:25], areSame) {
+			t.Fatalf("the column has %v, want %v", got, want)
+		}
+	}
+}
+
 func TestAColumnComesBackFromItsBytes(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 8))
 	for range 200 {
@@ -171,8 +206,9 @@ func TestHalvesGiveWhatTheirPointsDoOneByOne(t *testing.T) {
 			for _, points := range series {
 				tallies.Add(packed(points), false)
 			}
-			received := NewTallies(steps)
+			received, ofOldNode := NewTallies(steps), NewTallies(steps)
 			received.Receive(&codec.Reader{B: tallies.Append(nil)})
+			ofOldNode.Receive(&codec.Reader{B: tallies.AppendEach(nil)})
 			for step := range steps {
 				var single half
 				var tally Tally
@@ -189,9 +225,9 @@ func TestHalvesGiveWhatTheirPointsDoOneByOne(t *testing.T) {
 					continue
 				}
 				checkHalf(t, how, halves, step, &single, share)
-				for i := 0; i < 2 && IsTallied(string(how)); i++ {
+				for i := 0; i < 3 && IsTallied(string(how)); i++ {
 					var got Point
-					[]*Tallies{tallies, received}[i].Finish(&got, string(how), step)
+					[]*Tallies{tallies, received, ofOldNode}[i].Finish(&got, string(how), step)
 					if want := tally.Finish(string(how)); !areSame(got, want) {
 						t.Fatalf("the tallied %s is %v, want %v", how, got, want)
 					}

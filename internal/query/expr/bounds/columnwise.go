@@ -20,6 +20,53 @@ type Columnwise func(result, a, b exact.Figures, left []byte) (lost bool)
 // Arithmetic holds the operators of [Operators] that work on columns too.
 var Arithmetic = map[string]Columnwise{
 	"+": exact.Adding.Each, "-": exact.Subtracting.Each, "*": multiplyColumns, "/": exact.Dividing.Each,
+	"^": onColumns(quickPower), "%": onColumns(quickRemainder),
+}
+
+// onColumns makes the way for columns of an operator's quick one, which needs a second operand that has lost nothing.
+func onColumns(quick Quick) Columnwise {
+	return func(result, a, b exact.Figures, left []byte) (lost bool) {
+		clear(left)
+		for i, x := range a.Values {
+			v, least, most := nan, 0.0, 0.0
+			if y := b.Values[i]; x+y == x+y && b.Least[i] == b.Most[i] {
+				v, least, most = quick(x, a.Least[i], a.Most[i], y, 1)
+			}
+			if isUsual(v, least, most) {
+				result.Values[i], result.Least[i], result.Most[i], lost = v, least, most, lost || least != most
+			} else {
+				left[i/8] |= 1 << (i % 8)
+			}
+		}
+		return lost
+	}
+}
+
+// quickPower is [smooth] for a whole exponent above 0. It takes a base below 0 only for a square.
+func quickPower(v, least, most, exponent, _ float64) (_, _, _ float64) {
+	raise := func(x float64) float64 { return math.Pow(x, exponent) }
+	if exponent == 2 {
+		raise = func(x float64) float64 { return x * x }
+	}
+	result := raise(v)
+	switch {
+	case exponent < 1 || exponent != math.Trunc(exponent) || v != 0 && !(math.Abs(result) > 0x1p-500):
+		return nan, 0, 0
+	case least == most && isJust("^", v, exponent, result):
+		return result, result, result
+	case exponent == 2 && v < 0:
+		return rise(raise, -v, -most, -least)
+	}
+	return rise(raise, v, least, most)
+}
+
+// quickRemainder is [remainder] for whole numbers that are not negative.
+func quickRemainder(v, least, most, divisor, _ float64) (_, _, _ float64) {
+	if least != most || v < 0 || divisor < 1 || !isWhole(v) || !isWhole(divisor) {
+		return nan, 0, 0
+	}
+	v = float64(int64(v) % int64(divisor))
+	return v, v, v
 }
 
 // multiplyColumns spares a join that only brings labels its products with 1.
@@ -110,10 +157,15 @@ func (c *Column) Map(quick Quick, scalars []*Column, single func(p Point, step i
 	}
 }
 
+// isUsual tells whether a complete point with a value and some widest bounds is.
+func isUsual(v, least, most float64) bool {
+	size := math.Abs(v)
+	return isUsualValue(v) && (least == most || size < 0x1p500 && size > 0x1p-500 && most-least < size/2)
+}
+
 // putUsual sets the point of a step to a value with its widest bounds, if that is usual, and tells whether it is.
 func (c *Column) putUsual(step int, v, least, most float64) bool {
-	size := math.Abs(v)
-	if !isUsualValue(v) || least != most && !(size < 0x1p500 && size > 0x1p-500 && most-least < size/2) {
+	if !isUsual(v, least, most) {
 		return false
 	}
 	if c.lost || least != most {
@@ -175,16 +227,18 @@ func quickRound(v, least, most, multiple, _ float64) (_, _, _ float64) {
 
 // quickRise is [smooth] for a function that rises from 0 on. It leaves the results that lie near a round figure.
 func quickRise(f func(float64) float64) Quick {
-	return func(v, least, most, _, _ float64) (_, _, _ float64) {
-		least, most = lastDigitsAround(least, most)
-		least, most = f(least), f(most)
-		least, most = lastDigitsAround(min(least, most), max(least, most))
-		result := f(v)
-		if !(v > 0x1p-500) || !(math.Ceil(least*1024) > most*1024) || isRound(result) {
-			return nan, 0, 0
-		}
-		return result, min(least, result), max(most, result)
+	return func(v, least, most, _, _ float64) (_, _, _ float64) { return rise(f, v, least, most) }
+}
+
+func rise(f func(float64) float64, v, least, most float64) (_, _, _ float64) {
+	least, most = lastDigitsAround(least, most)
+	least, most = f(least), f(most)
+	least, most = lastDigitsAround(min(least, most), max(least, most))
+	result := f(v)
+	if !(v > 0x1p-500) || !(math.Ceil(least*1024) > most*1024) || isRound(result) {
+		return nan, 0, 0
 	}
+	return result, min(least, result), max(most, result)
 }
 
 // lastDigitsAround returns the widest bounds that [Point.approximate] gives two figures other than 0.

@@ -179,7 +179,7 @@ func (h *half) append(b []byte) []byte {
 	if h.marks&hasCrowd != 0 {
 		b = AppendFloat(b, h.most)
 	}
-	b = h.best.Append(h.tally.Append(b))
+	b = h.best.Append(h.tally.append(b, inWords))
 	s := cmp.Or(h.spelled, &noneSpelled)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.count)), uint64(len(s.crowds)))
 	b = codec.AppendSized(b, s.points)

@@ -12,7 +12,15 @@ func quantileOfPoints(share Point, points []Point) Point {
 }
 
 func wholeSortQuantile(share float64, points []Point, value func(Point) float64, of func(float64, int, func(int) float64) float64) float64 {
-	certain, possible := splitValues(points, value)
+	var certain, possible []float64
+	for _, p := range points {
+		if p.Presence == Certain {
+			certain = append(certain, value(p))
+		} else {
+			possible = append(possible, value(p))
+		}
+	}
+	slices.Sort(possible)
 	least := inf
 	for j := max(0, 1-len(certain)); j <= len(possible); j++ {
 		all := slices.Sorted(slices.Values(slices.Concat(certain, possible[:j])))

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // drawGauge returns values of one kind, of which a few may be of another, at times that jitter and skip.
@@ -166,7 +167,9 @@ func TestSlidingThroughRoundedPointsGivesWhatEachWindowGivesAlone(t *testing.T) 
 			grid, points := &model.Grid{Span: model.Span{From: 1, To: model.Forever}, Step: 2000, Width: 1000 * int64(length), Buckets: 20}, new(Column)
 			points.Reset(20)
 			sweep.SetTimes(f, grid, 0, grid.Buckets, times, nil)
-			left := sweep.ApplyToPoints(func(i int) *Point { return &inner[i] }, points)
+			var samples exact.Figures
+			lost := packed(inner).Samples(&samples, new([]int64), new([]model.Hole), 1000, 1000)
+			left := sweep.ApplyToFigures(samples, lost, points)
 			for step, got := range spreadOut(points) {
 				want := caller.Call(f, subquery(inner[2*step:][:length]), Exactly(0))
 				if slices.Contains(left, int32(step)) {

@@ -29,12 +29,13 @@ type Sweep struct {
 	// greatestDigits is a size above 0 that none of those exceeds.
 	greatestDigits int64
 	terms          []float64
-	// columns has the values of a subquery's points and their widest bounds, and widest the results for one of those.
-	columns [3][]float64
-	widest  [2]Column
+	// widest has the results for the least and for the most that a subquery's points may be.
+	widest [2]Column
 	// divisors has the divisors of the steps whose points are quotients, and large the points that are not.
 	divisors Column
 	large    []largeSum
+	// operands are for [Sweep.applyFloats].
+	operands [3]Column
 	peaks    [2]vector.Summit
 	groups   []gathered
 	// hasOdd tells that some cut has no fraction.
@@ -138,6 +139,7 @@ func (s *Sweep) Apply(values []float64, points *Column, tallies *Tallies) (left 
 	case len(s.cuts) == 0:
 	case s.function.slide == nil:
 		s.applyChanges(values, points, tallies)
+		s.applyFloats(values, points, tallies)
 	case areOrdinary(values):
 		s.function.slide(s, values, points)
 	default:
@@ -149,16 +151,9 @@ func (s *Sweep) Apply(values []float64, points *Column, tallies *Tallies) (left 
 	return s.left
 }
 
-// ApplyToPoints is Apply for the exact points of a subquery, one at each time. They may have lost something.
-func (s *Sweep) ApplyToPoints(at func(i int) *Point, points *Column) (left []int32) {
-	n := len(s.times)
-	values, least, most, lost := buffers.Sized(s.columns[0], n), buffers.Sized(s.columns[1], n), buffers.Sized(s.columns[2], n), false
-	for i := range n {
-		p := at(i)
-		least[i], most[i] = p.widestBounds()
-		values[i], lost = p.Lower, lost || p.lost
-	}
-	s.columns = [...][]float64{values, least, most}
+// ApplyToFigures is Apply for the exact points of a subquery, one at each time. If lost is set, they may have lost something.
+func (s *Sweep) ApplyToFigures(f exact.Figures, lost bool, points *Column) (left []int32) {
+	values, least, most := f.Values, f.Least, f.Most
 	rises := s.function.slide != nil && s.function.carry != nil // with each of its samples, so it can take each column by itself
 	switch {
 	case !areOrdinary(values) || lost && (!rises || !areOrdinary(least) || !areOrdinary(most)):
@@ -174,11 +169,12 @@ func (s *Sweep) ApplyToPoints(at func(i int) *Point, points *Column) (left []int
 		s.widest[i].Reset(points.Len())
 		s.function.slide(s, bounds, &s.widest[i])
 	}
-	for _, c := range s.cuts {
-		step := int(c.step)
-		v, lower, upper := points.values[step], s.widest[0].figures(step, 1), s.widest[1].figures(step, 1)
+	lower, upper := s.widest[0].figures(0, points.Len()), s.widest[1].figures(0, points.Len())
+	for i := range s.cuts {
+		step := int(s.cuts[i].step)
+		v := points.values[step]
 		isUsual := points.IsUsual(step) && s.widest[0].IsUsual(step) && s.widest[1].IsUsual(step)
-		if !isUsual || !points.putUsual(step, v, min(v, lower.Least[0]), max(v, upper.Most[0])) {
+		if !isUsual || !points.putUsual(step, v, min(v, lower.Least[step]), max(v, upper.Most[step])) {
 			points.Put(step, new(points.At(step).between(s.widest[0].At(step).widest().Lower, s.widest[1].At(step).widest().Upper)))
 		}
 	}

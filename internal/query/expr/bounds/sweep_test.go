@@ -86,7 +86,7 @@ func windowOf(span model.Span, times []int64, values []float64) *Window {
 
 func travelled(t *Tally) *Tally {
 	received := new(Tally)
-	received.Receive(&codec.Reader{B: t.Append(nil)})
+	received.Receive(&codec.Reader{B: t.append(nil, inWords)})
 	return received
 }
 

@@ -301,18 +301,39 @@ func (t *Tallies) FinishAll(c *Column, name string, steps []bool) {
 	}
 }
 
-// Append appends the tally of each step.
+// columnsTag begins tallies that are in columns. No single tally begins so.
+const columnsTag = 0x80
+
+// Append appends the tallies.
 func (t *Tallies) Append(b []byte) []byte {
-	var spare Tally
-	for step := range t.usual.counts {
-		b = t.whole(step, &spare).Append(b)
+	b = t.usual.append(append(b, columnsTag), true)
+	for step, tally := range t.rest.each {
+		b = tally.append(binary.AppendUvarint(b, uint64(step)), inWords)
 	}
 	return b
 }
 
-// Receive joins tallies that [Tallies.Append] has written.
-func (t *Tallies) Receive(r *codec.Reader) {
+// AppendEach is Append for a node of the last release, which reads one tally after another.
+func (t *Tallies) AppendEach(b []byte) []byte {
+	var spare Tally
 	for step := range t.usual.counts {
-		t.At(step).Receive(r)
+		b = t.whole(step, &spare).append(b, briefly)
+	}
+	return b
+}
+
+// Receive joins the tallies that [Tallies.Append] or [Tallies.AppendEach] has written, which are all that the reader has.
+func (t *Tallies) Receive(r *codec.Reader) {
+	steps := len(t.usual.counts)
+	if len(r.B) == 0 || r.B[0] != columnsTag {
+		for step := range steps {
+			t.At(step).Receive(r)
+		}
+		return
+	}
+	r.Byte()
+	t.usual.receive(r, steps, 0, true)
+	for len(r.B) > 0 && r.Err() == nil {
+		t.At(r.Int(steps - 1)).Receive(r)
 	}
 }

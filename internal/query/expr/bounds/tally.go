@@ -1,6 +1,8 @@
 package bounds
 
 import (
+	"math"
+
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
@@ -181,17 +183,35 @@ func (t *Tally) Finish(name string) (r Point) {
 	case name == "count":
 		r.Set(float64(t.count), 0)
 		return r
-	case t.lossy == 0:
+	default:
 		n := int64(t.count)
 		if name == "sum" {
 			n = 1
 		}
 		v, side := t.sum.Figure(n)
-		if finite(v) {
+		if finite(v) && (t.lossy == 0 || t.losesNoDigit(v)) {
 			r.setNear(v, side)
 			return r
 		}
 	}
+	return t.finishAny(name)
+}
+
+// losesNoDigit tells whether all sums within the tally's loss give one figure, and lie on one side of what that counts as.
+// The units of the floats near the figure, of their midpoints and of all short decimals are multiples of some power of two. So it is
+// enough that no such multiple lies within the loss.
+func (t *Tally) losesNoDigit(figure float64) bool {
+	const oneBits = 78 - 54 // a unit is 2⁻⁷⁸ of 1, apart from an odd factor, and a quarter of a last digit is 2⁻⁵⁴ of its float
+	lost, bits := t.lost.Words(), min(int(math.Float64bits(figure)<<1>>53)-1023+oneBits, 62)
+	if exact.AnyWide(&t.sum, &t.lost) || lost[1]|lost[2] != 0 || bits < 1 {
+		return false
+	}
+	beyond := t.sum.Words()[0] & (1<<bits - 1)
+	return beyond > lost[0] && 1<<bits-beyond > lost[0]
+}
+
+// finishAny is Finish without its short ways.
+func (t *Tally) finishAny(name string) (r Point) {
 	var u unsure
 	if t.rest != nil {
 		u = *t.rest

@@ -103,7 +103,7 @@ const LastTime = "ts_of_last_over_time"
 
 var windowFunctions = map[string]WindowFunction{
 	"sum_over_time":      {fewest: 1, bound: (*doubtful).total, carry: carryBy(sum), adds: true, slide: slideSum(false)},
-	"avg_over_time":      {fewest: 1, bound: unordered(avg), carry: carryBy(avg), adds: true, slide: slideSum(true)},
+	"avg_over_time":      {fewest: 1, bound: (*doubtful).mean, carry: carryBy(avg), adds: true, slide: slideSum(true)},
 	"count_over_time":    {fewest: 1, bound: (*doubtful).number, slide: pickCount},
 	"present_over_time":  {fewest: 1, bound: unordered(group), slide: pickPresence},
 	"min_over_time":      {fewest: 1, bound: extreme(least), carry: carryBy(least), slide: slidePeak(true)},
@@ -366,9 +366,45 @@ func (w *doubtful) appendDoubts(points []Point) []Point {
 	return points
 }
 
+// isModest tells whether no sum of the window's samples can overflow, whatever those in doubt are, and each doubt is a number.
+func (w *doubtful) isModest() bool {
+	isModest := func(p *Point) bool {
+		return (p.Lower == -inf || math.Abs(p.Lower) < 0x1p500) && (p.Upper == inf || math.Abs(p.Upper) < 0x1p500) && !p.MayBeNaN
+	}
+	for i := range w.Doubts {
+		if !isModest(&w.Doubts[i].Point) {
+			return false
+		}
+	}
+	return len(w.Values) == len(w.Samples) && w.exact.magnitude() < 0x1p500
+}
+
+// mean is avg_over_time. A window of stored samples and of holes takes each hole at once, and not slot by slot.
+func (w *doubtful) mean() Point {
+	isHole := func(d Doubt) bool { return d.Presence == Possible && d.Sure == 0 && d.Count > 0 }
+	if len(w.Doubts) == 0 || w.isTooLong() || !w.isModest() || slices.ContainsFunc(w.Doubts, func(d Doubt) bool { return !isHole(d) }) {
+		return avg(w.points())
+	}
+	total := sure
+	var room [2][4]repeated
+	lowers, uppers := room[0][:0], room[1][:0]
+	for i := range w.Doubts {
+		d := &w.Doubts[i]
+		for range min(d.Count, 2) { // which tells whether infinities may cancel
+			total = Add(total, d.orZero())
+		}
+		lowers, uppers = append(lowers, repeated{d.Lower, int64(d.Count)}), append(uppers, repeated{-d.Upper, int64(d.Count)})
+	}
+	known, n := exact.Total(w.Values), int64(len(w.Values))
+	lower, below := meanTerms{known, n, 0}.least(lowers)
+	negated, above := meanTerms{known.Neg(), n, 0}.least(uppers)
+	return total.meanBetween(lower, below, negated, above)
+}
+
 // total is sum_over_time, in which each doubt is one term.
 func (w *doubtful) total() Point {
-	points := make([]Point, 0, len(w.Samples)+len(w.Doubts))
+	points := w.caller.spelled[:0]
+	defer func() { w.caller.spelled = points }()
 	for _, s := range w.Samples {
 		points = append(points, Exactly(s.F))
 	}
