@@ -55,6 +55,8 @@ type request struct {
 	held    int64
 	share   *share // nil while it holds nothing
 	yield   func() bool
+	// abandonable has its reservations of that kind, until they are found abandoned.
+	abandonable []*Reservation
 }
 
 // NewAccount returns an account of so many bytes.

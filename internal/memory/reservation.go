@@ -2,6 +2,7 @@ package memory
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/asker"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -12,6 +13,8 @@ type Reservation struct {
 	account *Account
 	request *request
 	bytes   int64
+	// ended is nil unless the reservation is for work that may be abandoned.
+	ended func() error
 }
 
 type contextKey struct{}
@@ -38,6 +41,32 @@ func (a *Account) Open(ctx context.Context, user string) *Reservation {
 		return &Reservation{account: a, request: r.request}
 	}
 	return &Reservation{account: a, request: &request{asker: asker.Of(user)}}
+}
+
+// OpenAbandonable is Open for work that its request abandons by ending ctx, and does not wait for. From then on the reservation
+// cannot grow, and what it holds no longer counts against the request, which may be taking in the same result from elsewhere.
+func (a *Account) OpenAbandonable(ctx context.Context, user string) *Reservation {
+	r := a.Open(ctx, user)
+	r.ended = ctx.Err
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r.request.abandonable = append(r.request.abandonable, r)
+	return r
+}
+
+// dropAbandoned gives back what the abandoned work of a request holds. The caller holds the lock.
+func (a *Account) dropAbandoned(of *request) {
+	held := of.held
+	of.abandonable = slices.DeleteFunc(of.abandonable, func(r *Reservation) bool {
+		isAbandoned := r.ended() != nil
+		if isAbandoned && r.bytes > 0 {
+			r.add(-r.bytes)
+		}
+		return isAbandoned
+	})
+	if of.held < held {
+		a.wake()
+	}
 }
 
 // ForWrite marks the reservation's request, which holds nothing yet, as one that saves readings.
@@ -97,9 +126,12 @@ func (r *Reservation) ask(bytes int64, mayWait bool) (*waiter, error) {
 		a.opened++
 		r.request.age = a.opened
 	}
+	a.dropAbandoned(r.request)
 	switch {
 	case bytes <= 0:
 		return nil, nil
+	case r.ended != nil && r.ended() != nil:
+		return nil, r.ended()
 	case bytes > a.Most()-r.request.held:
 		a.refused++
 		return nil, a.tooLarge(r.request.held + bytes)

@@ -153,7 +153,7 @@ func (e *Service) scanWith(
 	}
 	in := &scan.Input{
 		Shards: shards, Sole: body.Sole && len(v.failed) == 0, WithinLives: body.WithinLives,
-		Asker: r.Asker, Weight: r.Weight, Memory: e.Account.Open(ctx, r.Asker),
+		Asker: r.Asker, Weight: r.Weight, Memory: e.Account.OpenAbandonable(ctx, r.Asker),
 		Prefix: encode(&v), MaxBytes: peer.MaxPayload - 1<<20,
 	}
 	defer in.Memory.Release()
