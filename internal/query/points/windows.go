@@ -204,7 +204,7 @@ func (w *Worker) shapeOf(window *bounds.Window, step int) shape {
 	return s
 }
 
-// parameterAt returns that of a step. Without any, it is 0.
+// parameterAt returns the parameter of a step. Without any, that is 0.
 func parameterAt(parameter []bounds.Point, step int) bounds.Point {
 	if len(parameter) == 0 {
 		return bounds.Exactly(0)
