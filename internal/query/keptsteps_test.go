@@ -19,11 +19,23 @@ type vouching struct {
 
 func (a *vouching) Vouch(ctx context.Context, asker string, questions []*points.Question, block int64) (*query.Voucher, error) {
 	voucher, err := a.Service.Vouch(ctx, asker, questions, block)
+	a.vouched()
+	return voucher, err
+}
+
+func (a *vouching) Parts(ctx context.Context, asker string, parts []query.Part) ([]query.PartAnswer, func(), error) {
+	answers, release, err := a.Service.Parts(ctx, asker, parts)
+	if parts[len(parts)-1].Selectors[0].Block > 0 {
+		a.vouched()
+	}
+	return answers, release, err
+}
+
+func (a *vouching) vouched() {
 	if a.happen != nil {
 		a.happen()
 		a.happen = nil
 	}
-	return voucher, err
 }
 
 func TestKeptStepsAndNewOnesShowOneStateOfASource(t *testing.T) {
@@ -37,7 +49,7 @@ func TestKeptStepsAndNewOnesShowOneStateOfASource(t *testing.T) {
 			func(p *query.Pair) { p.Send("c", 34, 36); p.Send("c", 63, 100) },
 		},
 	} {
-		for _, text := range []string{`count(max_over_time(load[1m]))`, `load`} {
+		for _, text := range []string{`count(max_over_time(load[1m]))`, `load`, `changes(load[2m])`} {
 			t.Run(name+" "+text, func(t *testing.T) {
 				p := query.NewPair(t)
 				p.Declare("c")

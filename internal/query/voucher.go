@@ -37,18 +37,31 @@ var ErrNoVoucher = errors.New("no voucher describes the state of the questions")
 // Vouch returns the voucher for some questions, whose time it cuts into blocks of some length. It refuses whatever their plans
 // would. Only a cluster with placement.DatedFeatures may be asked.
 func (e *Service) Vouch(ctx context.Context, asker string, questions []*points.Question, block int64) (*Voucher, error) {
-	parts := make([]Part, len(questions))
-	for i, q := range questions {
-		q.Block, parts[i].Selectors = block, questions[i:i+1]
-	}
+	parts := VoucherParts(questions, block)
 	answers, release, err := e.Parts(ctx, asker, parts)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	v := &Voucher{block: block, questions: make([]vouched, len(questions))}
+	return VoucherOf(parts, answers)
+}
+
+// VoucherParts returns the parts that ask for a voucher. They may follow other parts in one request.
+// Each replica then takes its digests after it has answered those.
+func VoucherParts(questions []*points.Question, block int64) []Part {
+	parts := make([]Part, len(questions))
 	for i, q := range questions {
-		err := v.questions[i].set(q, &answers[i])
+		q.Block, parts[i].Selectors = block, questions[i:i+1]
+	}
+	return parts
+}
+
+// VoucherOf returns the voucher that the answers to such parts make.
+func VoucherOf(parts []Part, answers []PartAnswer) (*Voucher, error) {
+	v := &Voucher{questions: make([]vouched, len(parts))}
+	for i, part := range parts {
+		v.block = part.Selectors[0].Block
+		err := v.questions[i].set(part.Selectors[0], &answers[i])
 		if err != nil {
 			return nil, err
 		}

@@ -129,10 +129,13 @@ func (s *Series) shorten(steps int) {
 
 // newColumn returns a column whose points may be anything.
 func (e *evaluation) newColumn(steps int) *bounds.Column {
-	if len(e.floats) < bounds.ColumnFloats*steps {
-		return bounds.NewColumn(steps)
+	if e.arena != nil {
+		room := e.arena.floats.take(bounds.ColumnFloats * steps)
+		if room != nil {
+			return new(bounds.ColumnIn(room))
+		}
 	}
-	return new(bounds.ColumnIn(take(&e.floats, bounds.ColumnFloats*steps)))
+	return bounds.NewColumn(steps)
 }
 
 // setAbsent gives a series without points so many absent ones. A single point is no larger than a column of it.
@@ -143,16 +146,6 @@ func (e *evaluation) setAbsent(s *Series, steps int) {
 	}
 	s.column = e.newColumn(steps)
 	s.column.SetAbsent()
-}
-
-// take returns memory for so many items, which may hold anything. It comes from an arena while that lasts.
-func take[T any](arena *[]T, n int) []T {
-	if n > len(*arena) {
-		return make([]T, n)
-	}
-	room := (*arena)[:n:n]
-	*arena = (*arena)[n:]
-	return room
 }
 
 // columnOf returns the points of a series as a column, which may be its own.

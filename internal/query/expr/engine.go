@@ -216,6 +216,8 @@ type evaluation struct {
 	instancesRepeat, notInParts bool
 	// guessedSeries and countsSeries are for [evaluation.countManySeries].
 	guessedSeries, countsSeries bool
+	// rider is nil unless a voucher is to come with the parts.
+	rider *rider
 	// answers has what the replicas have given, by the plan of their parts' first leaves.
 	answers map[*plan]*query.PartAnswer
 	// found tells, by the name of each selector with series, whether it has found any.
@@ -231,9 +233,8 @@ type onReplica struct {
 	// plans has the plan of each question of the team, and batch answers the questions for the machines in hand.
 	plans []*plan
 	batch points.Asker
-	// points and floats are room for series, until the batch ends.
-	points []bounds.Point
-	floats []float64
+	// arena has room for series, until the batch ends.
+	arena *arena
 	// paid is the most that it has held, which stays on the team's account.
 	paid    int64
 	builder labels.ScratchBuilder

@@ -171,7 +171,7 @@ func (e *evaluation) askAll(parts []*part, at Instants) (release func(), err err
 			return nil, err
 		}
 	}
-	answers, releaseAnswers, err := e.Archive.Parts(e.ctx, e.Asker, requests)
+	answers, releaseAnswers, err := e.askWithRider(requests)
 	if err != nil {
 		return nil, err
 	}
@@ -189,10 +189,31 @@ func (e *evaluation) askAll(parts []*part, at Instants) (release func(), err err
 	}, nil
 }
 
+// askWithRider asks for some parts, and for the voucher of the rider if there is one. A refusal may be the voucher's alone, so the
+// parts are then asked for by themselves.
+func (e *evaluation) askWithRider(parts []query.Part) (_ []query.PartAnswer, release func(), _ error) {
+	if e.rider != nil {
+		e.rider.voucher = nil
+		answers, release, err := e.Archive.Parts(e.ctx, e.Asker, slices.Concat(parts, e.rider.parts))
+		if err == nil {
+			e.rider.voucher, _ = query.VoucherOf(e.rider.parts, answers[len(parts):])
+		}
+		if err == nil || isTemporary(err) {
+			return answers, release, err
+		}
+	}
+	return e.Archive.Parts(e.ctx, e.Asker, parts)
+}
+
+func isTemporary(err error) bool {
+	refusal, isRefusal := errors.AsType[*wire.Error](err)
+	return isRefusal && refusal.Temporary()
+}
+
 // evaluateStretch runs a program at some instants. All its parts outside subqueries share one request.
 func (e *evaluation) evaluateStretch(p *program, at Instants) (vector, error) {
 	defer clear(e.shared)
-	if len(p.parts) > 1 {
+	if len(p.parts) > 1 || e.rider != nil {
 		release, err := e.askAll(p.parts, at)
 		if err != nil {
 			return nil, err

@@ -111,11 +111,39 @@ func (r *remote) takeRunner() (*runner, error) {
 
 // arena is the room that a batch has for series without the garbage collector.
 type arena struct {
-	points [1 << 16]bounds.Point
-	floats [3 << 18]float64
+	points slab[bounds.Point]
+	floats slab[float64]
 }
 
 var arenas = sync.Pool{New: func() any { return new(arena) }}
+
+// reset frees all its room for the next batch.
+func (a *arena) reset() {
+	a.points.reset(1 << 16)
+	a.floats.reset(3 << 18)
+}
+
+// slab hands out memory. It grows to what a batch has asked of it, since the collector empties the pool of arenas, and most batches need little.
+type slab[T any] struct {
+	all   []T
+	asked int
+}
+
+// take returns memory for so many items, which may hold anything. It returns nil once the slab is used up.
+func (s *slab[T]) take(n int) []T {
+	s.asked += n
+	if s.asked > len(s.all) {
+		return nil
+	}
+	return s.all[s.asked-n : s.asked : s.asked]
+}
+
+func (s *slab[T]) reset(most int) {
+	if s.asked > len(s.all) && len(s.all) < most {
+		s.all = make([]T, min(2*s.asked, most))
+	}
+	s.asked = 0
+}
 
 // Run implements [points.Program].
 func (r *remote) Run(ctx context.Context, out []byte, ask points.Asker) ([]byte, error) {
@@ -125,7 +153,8 @@ func (r *remote) Run(ctx context.Context, out []byte, ask points.Asker) ([]byte,
 	}
 	room := arenas.Get().(*arena)
 	defer arenas.Put(room)
-	own.ctx, own.batch, own.points, own.floats, own.held = ctx, ask, room.points[:], room.floats[:], 0
+	room.reset()
+	own.ctx, own.batch, own.arena, own.held = ctx, ask, room, 0
 	v, err := own.root(r.At)
 	clear(own.shared)
 	switch {

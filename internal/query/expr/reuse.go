@@ -84,14 +84,18 @@ func (e *evaluation) runReusing(p *program, at Instants) (vector, error) {
 		return into.all, err
 	}
 	warnings, expected := len(e.Warnings), old.expectedSteps(at)
+	var voucher *query.Voucher
 	if expected > 0 && expected < at.Count {
-		err := e.runSteps(p, into, expected, at.Count)
+		var err error
+		voucher, err = e.runBeforeVoucher(p, into, expected)
 		if err != nil {
 			return nil, err
 		}
 	}
 	began := time.Now()
-	voucher := e.vouch(p, at)
+	if voucher == nil {
+		voucher = e.vouch(p, at)
+	}
 	vouching := time.Since(began)
 	if expected > 0 && expected < at.Count {
 		// The old voucher came before the kept and the new steps, and this one after both.
@@ -130,6 +134,33 @@ func (e *evaluation) runReusing(p *program, at Instants) (vector, error) {
 		e.Kept.note(key, idleTime)
 	}
 	return into.all, err
+}
+
+// rider is the request for a voucher, which travels behind the parts of a stretch.
+type rider struct {
+	parts []query.Part
+	// voucher is what came of it for the latest stretch, or nil.
+	voucher *query.Voucher
+}
+
+// runBeforeVoucher adds the steps of a splice from one on. If one request has all that they rest on, it also returns a voucher for the
+// whole range, which the replicas have given after those steps. That spares a round trip and a barrier.
+func (e *evaluation) runBeforeVoucher(p *program, into *splice, from int) (*query.Voucher, error) {
+	own, questions := new(rider), vouchedQuestions(p, into.at)
+	if questions != nil && p.plansInParts() == len(questions) {
+		own.parts, e.rider = query.VoucherParts(questions, blockOf(into.at)), own
+	}
+	err := e.runSteps(p, into, from, into.at.Count)
+	e.rider = nil
+	return own.voucher, err
+}
+
+// plansInParts counts the leaves that one request for all parts answers.
+func (p *program) plansInParts() (n int) {
+	for _, part := range p.parts {
+		n += len(part.leaves) + len(part.twins)
+	}
+	return n
 }
 
 // runAround fills a splice with the clean steps of a kept range, and evaluates the others. It returns those that it evaluated last, if any.
@@ -251,7 +282,19 @@ func blockOf(at Instants) int64 { return at.Step << bits.Len(uint(at.Count/(2*bl
 
 // vouch returns the voucher for a program at some instants, or nil. The evaluation meets any refusal again.
 func (e *evaluation) vouch(p *program, at Instants) *query.Voucher {
-	var questions []*points.Question
+	questions := vouchedQuestions(p, at)
+	if questions == nil {
+		return nil
+	}
+	voucher, err := e.Archive.Vouch(e.ctx, e.Asker, questions, blockOf(at))
+	if err != nil {
+		return nil
+	}
+	return voucher
+}
+
+// vouchedQuestions returns a question for each selector of a program at some instants, or nil if there can be no voucher for them.
+func vouchedQuestions(p *program, at Instants) (questions []*points.Question) {
 	for _, l := range p.leaves {
 		if l.plan == nil {
 			continue
@@ -267,11 +310,7 @@ func (e *evaluation) vouch(p *program, at Instants) *query.Voucher {
 		}
 		questions = append(questions, l.plan.pointsQuestion(function, l.plan.of(own).distinct()))
 	}
-	voucher, err := e.Archive.Vouch(e.ctx, e.Asker, questions, blockOf(at))
-	if err != nil {
-		return nil
-	}
-	return voucher
+	return questions
 }
 
 // stepRange is the steps from one up to another.

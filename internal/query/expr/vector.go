@@ -84,15 +84,22 @@ func (e *evaluation) payOnReplica(bytes int64) error {
 }
 
 // roomFor returns memory for some points, which may hold anything.
-func (e *evaluation) roomFor(steps int) []bounds.Point { return take(&e.points, steps) }
+func (e *evaluation) roomFor(steps int) []bounds.Point {
+	if e.arena != nil {
+		room := e.arena.points.take(steps)
+		if room != nil {
+			return room
+		}
+	}
+	return make([]bounds.Point, steps)
+}
 
 // absentPoints returns so many.
 func (e *evaluation) absentPoints(steps int) []bounds.Point {
-	if steps > len(e.points) {
-		return make([]bounds.Point, steps)
-	}
 	room := e.roomFor(steps)
-	clear(room)
+	if e.arena != nil {
+		clear(room)
+	}
 	return room
 }
 
