@@ -61,7 +61,7 @@ func (e *Engine) beginRound() {
 	choices := make([]protocol.Choice, len(shards))
 	for i, shard := range shards {
 		if r := e.find(shard); r != nil {
-			choices[i] = r.status.Load().choice
+			choices[i] = r.status.load().choice
 		}
 	}
 	for i, peer := range fewestPeers(e.cfg.Name, choices) {

@@ -289,7 +289,7 @@ func (e *Engine) Tick(clock int64) {
 	}
 	for _, r := range e.all() {
 		if !r.ticking.Swap(true) {
-			r.mail.run(r.tick)
+			r.mail.run(r.tickEvent)
 		}
 	}
 	e.countHeads()

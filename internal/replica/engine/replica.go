@@ -22,6 +22,7 @@ type replica struct {
 	store     *store.Shard
 	logger    *slog.Logger
 	mail      mailbox
+	tickEvent func() // is tick
 	cell      *marker.Cell
 	keptProof atomic.Bool // the marker proved it at its start, and nothing has overruled that
 	noting    sync.Mutex  // orders the notes in cell
@@ -38,7 +39,7 @@ type replica struct {
 	cramped                  atomic.Bool // a background job has found the disk full since the last housekeeping
 	headBytes                atomic.Int64
 	mailLoad                 [2]atomic.Int64 // bytes waiting: live, and bulk
-	status                   atomic.Pointer[Status]
+	status                   published
 	outcasts                 atomic.Pointer[[protocol.Seats]string]
 
 	// The rest belongs to the mailbox's events.
@@ -74,6 +75,7 @@ func (e *Engine) openReplica(shard int, trusted bool) (*replica, error) {
 		Timing: e.cfg.Timing, Limits: e.cfg.Limits,
 		Store: st, Env: r, Quicker: e.cfg.Quicker, Gone: e.cfg.Gone, Random: e.cfg.Random, Logger: r.logger,
 	})
+	r.tickEvent = r.tick
 	r.publish()
 	return r, nil
 }

@@ -40,7 +40,7 @@ func (r *replica) reread() {
 
 // canSpareAFile tells whether the peers are whole. This replica must be too, unless the file keeps it from catching up.
 func (r *replica) canSpareAFile() bool {
-	st := r.status.Load()
+	st := r.status.load()
 	stuck := slices.Equal(st.Short, []string{r.engine.cfg.Name}) && r.store.LacksVolume()
 	return (st.Serving && len(st.Short) == 0 || stuck) && st.Lag <= r.engine.cfg.Silence
 }

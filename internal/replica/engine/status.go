@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/store"
@@ -27,9 +28,31 @@ type Status struct {
 	choice     protocol.Choice
 }
 
+// published is a replica's latest status. Each tick replaces it, so it is copied in place.
+type published struct {
+	mu     sync.Mutex
+	status Status
+}
+
+func (p *published) load() Status {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.status
+}
+
+func (p *published) store(st *Status) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.status = *st
+}
+
 func (r *replica) publish() {
 	st := &Status{Shard: r.shard, Status: r.core.Status(), Copied: r.learner.copied, takingOver: r.now < r.takingOverUntil}
-	st.choice = r.core.Choice()
+	st.choice = r.status.load().choice
+	// The choice is only a suggestion, and takes as long as the rest of an idle tick.
+	if r.now%r.engine.cfg.Resend == 0 || st.choice[1] == "" || len(st.Short) > 0 {
+		st.choice = r.core.Choice()
+	}
 	for _, p := range r.pulls {
 		st.Progress = max(st.Progress, p.progress)
 	}
@@ -44,7 +67,7 @@ func (r *replica) publish() {
 	} else if st.Progress > 0 {
 		st.Waiting += fmt.Sprintf(" (%.0f%% copied)", 100*st.Progress)
 	}
-	r.status.Store(st)
+	r.status.store(st)
 	if outcast := r.core.ResignedFor(); outcast != "" {
 		r.resignedFor.Store(new(outcast))
 	}
@@ -80,7 +103,7 @@ func (e *Engine) Witnessed(shard int) bool {
 func (e *Engine) Status() []Status {
 	var all []Status
 	for _, r := range e.all() {
-		st := *r.status.Load()
+		st := r.status.load()
 		st.Serving = st.Serving && r.serving.Load()
 		_, st.Bytes = r.store.Usage()
 		st.OldBytes = r.store.OldBytes()
@@ -110,7 +133,7 @@ func (e *Engine) Store(shard int) *store.Shard {
 // Lags returns the greatest QuickerLag and Lag of any shard, in ticks.
 func (e *Engine) Lags() (quicker, slower int) {
 	for _, r := range e.all() {
-		st := r.status.Load()
+		st := r.status.load()
 		quicker, slower = max(quicker, st.QuickerLag), max(slower, st.Lag)
 	}
 	return quicker, slower
@@ -148,9 +171,9 @@ func (e *Engine) Ready() error {
 		if p.SeatOf(e.cfg.Name) < 0 {
 			continue
 		}
-		st := &Status{}
+		var st Status
 		if r := e.find(p.Shard); r != nil {
-			st = r.status.Load()
+			st = r.status.load()
 		}
 		if seats++; e.Serving(p.Shard) || st.Copied || st.takingOver {
 			continue

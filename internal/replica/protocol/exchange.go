@@ -263,6 +263,9 @@ func (r *Replica) failBarriers(began int, why error) {
 }
 
 func (r *Replica) tickBarriers() {
+	if len(r.barriers) == 0 {
+		return
+	}
 	r.failBarriers(r.now-r.cfg.Timing.Patience, ErrBehind)
 	if r.env.DiskError() != nil { // what has not passed by now needs a sync
 		r.failBarriers(r.now-r.cfg.Timing.Resend, errCannotSync)
