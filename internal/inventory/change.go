@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"cmp"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -66,6 +67,7 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	next := *s
 	next.Revision, next.Ending, next.Cluster = c.Revision, c.Ending, cmp.Or(c.Cluster, s.Cluster)
 	next.Catalog = *s.Catalog.In(next.Cluster).Apply(&c.Change)
+	next.counted = new(atomic.Pointer[Snapshot])
 	next.putTokens(c.Tokens, c.DroppedTokens)
 	next.addBranches(c.Branches)
 	next.addDecisions(c.Decisions)

@@ -8,6 +8,7 @@ package inventory
 
 import (
 	"net/http"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -28,6 +29,8 @@ type Snapshot struct {
 	branches  []Branch
 	decisions []Decision
 	tokens    []Token
+	// counted, if set, keeps what Counted has returned.
+	counted *atomic.Pointer[Snapshot]
 }
 
 // Empty returns the inventory of a cluster that has not formed.
@@ -37,12 +40,21 @@ func Empty() *Snapshot {
 
 // Counted returns the snapshot with [catalog.Catalog.Counted], on which questions are planned.
 func (s *Snapshot) Counted() *Snapshot {
+	if s.counted != nil {
+		known := s.counted.Load()
+		if known != nil && known.Uncounted() == &s.Catalog { // and not that of a copy
+			return known
+		}
+	}
 	machines := s.Catalog.Counted()
 	if machines == &s.Catalog {
 		return s
 	}
 	counted := *s
-	counted.Catalog = *machines
+	counted.Catalog, counted.counted = *machines, nil
+	if s.counted != nil {
+		s.counted.Store(&counted)
+	}
 	return &counted
 }
 

@@ -17,7 +17,7 @@ import (
 
 // machineOrder knows each machine's place in the order of names, so that putting an answer's
 // reports in order compares no strings. New machines are merged in as large answers meet them, and
-// it begins again when one is renamed or renumbered. The zero value is ready.
+// so are those that have been renamed or renumbered. The zero value is ready.
 type machineOrder struct {
 	known atomic.Pointer[ranking]
 
@@ -151,31 +151,42 @@ func byComparison[T any](sorted []T, snapshot *inventory.Snapshot, items []T, ma
 func (o *machineOrder) learn(snapshot *inventory.Snapshot) *ranking {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	old := o.ranking(snapshot)
-	if len(old.sorted) > 2*snapshot.MachineCount() {
-		old = new(ranking) // most have left the inventory
-	}
+	old := cmp.Or(o.known.Load(), new(ranking))
+	// With the same naming, questions on earlier snapshots may need the machines that have left, unless those are most.
+	keepsAll := old.naming == snapshot.Naming() && len(old.sorted) <= 2*snapshot.MachineCount()
+	stays := make([]bool, len(old.sorted))
 	var added []namedMachine
-	size := len(old.places)
 	for m := range snapshot.Machines() {
-		if old.place(m.ID) == 0 {
+		place := old.place(m.ID)
+		if place > 0 && (keepsAll || old.sorted[place-1] == named(m)) {
+			stays[place-1] = true
+		} else {
 			added = append(added, named(m))
-			size = max(size, int(m.ID)+1)
+		}
+	}
+	rest := make([]namedMachine, 0, len(old.sorted))
+	for i, m := range old.sorted {
+		if keepsAll || stays[i] {
+			rest = append(rest, m)
 		}
 	}
 	slices.SortFunc(added, compareNames)
 	packNames(added)
-	merged, rest := make([]namedMachine, 0, len(old.sorted)+len(added)), old.sorted
+	merged := make([]namedMachine, 0, len(rest)+len(added))
 	for _, m := range added {
 		n, _ := slices.BinarySearchFunc(rest, m, compareNames)
 		merged, rest = append(append(merged, rest[:n]...), m), rest[n:]
 	}
-	r := &ranking{sorted: append(merged, rest...), places: make([]uint32, size), naming: snapshot.Naming()}
-	r.ends = make([]uint32, len(r.sorted)+1)
+	r := &ranking{sorted: append(merged, rest...), naming: snapshot.Naming()}
+	var lastID uint32
+	for _, m := range r.sorted {
+		lastID = max(lastID, m.id)
+	}
+	r.places, r.ends = make([]uint32, lastID+1), make([]uint32, len(r.sorted)+1)
 	openings := make([]byte, 0, len(old.openings))
 	for i, m := range r.sorted {
 		was := old.place(m.id)
-		if was > 0 {
+		if was > 0 && old.sorted[was-1] == m {
 			openings = append(openings, old.openings[old.ends[was-1]:old.ends[was]]...)
 		} else {
 			openings = render.AppendOpening(openings, m.name, int(m.term))

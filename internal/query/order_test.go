@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -57,6 +58,28 @@ func TestTheOrderOfMachinesFollowsARename(t *testing.T) {
 		}
 		if want := []string{"ab", "bc", "ab"}[i]; names != want {
 			t.Errorf("question %d names %s, want %s", i, names, want)
+		}
+	}
+}
+
+func TestARankingThatFollowsRenamesIsThatOfAFreshNode(t *testing.T) {
+	c := newCluster(t, 3)
+	var all []wire.Machine
+	for i := range 20 {
+		m := machine(fmt.Sprint("m", i*7%20), "site", minute, 0, 1)
+		m.End = new(*m.Start + 60_000)
+		all = append(all, m)
+	}
+	c.declare(all...)
+	snapshot := c.nodes[0].Inventory.Current()
+	var order machineOrder
+	for i, m := range all {
+		draft, renamed := snapshot.Draft(0), map[string]string{m.Name: fmt.Sprint("m", i*3, "b")}
+		must(t, draft.Declare(&wire.Declaration{Backdate: true, Restore: &wire.Restore{Renamed: renamed}}))
+		snapshot = snapshot.Apply(snapshot.With(draft.Change()))
+		got, want := order.learn(snapshot), new(machineOrder).learn(snapshot)
+		if !reflect.DeepEqual(got, want) {
+			t.Fatalf("after %v:\n got %+v\nwant %+v", renamed, got, want)
 		}
 	}
 }
