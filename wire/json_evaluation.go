@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"maps"
+	"iter"
 	"math"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -17,27 +18,33 @@ import (
 )
 
 // WriteJSON writes what a JSON library would, and a newline, in a fraction of the time. Each call of the writer has whole series.
-func (e *Evaluation) WriteJSON(to io.Writer) error {
+// Those are given apart, in place of the field Series, and each may use the memory of the one before.
+func (e *Evaluation) WriteJSON(to io.Writer, series iter.Seq[EvaluatedSeries]) error {
 	const pieceBytes = 48 << 10
-	w := evaluationWriter{b: buffers.Get(pieceBytes + pieceBytes/3)}
-	defer func() { buffers.Put(w.b) }()
+	w := evaluationWriters.Get().(*evaluationWriter)
+	w.b, w.err = buffers.Get(pieceBytes+pieceBytes/3), nil
+	defer w.close()
 	w.text(`{"expr":`, e.Expr)
 	w.list(`,"times":`, func() { w.b = digits.AppendInts(w.b, e.Times) })
 	w.optional(`,"age":`, e.Age != 0, &e.Age)
 	w.b = append(strconv.AppendBool(append(w.b, `,"exact":`...), e.Exact), `,"series":[`...)
-	for i := 0; i < len(e.Series) && w.err == nil; i++ {
-		if i > 0 {
-			w.b = append(w.b, ',')
-		}
-		if w.series(&e.Series[i]); len(w.b) >= pieceBytes {
+	lead := `{"labels":{`
+	for s := range series {
+		w.b, lead = append(w.b, lead...), `,{"labels":{`
+		if w.series(&s); len(w.b) >= pieceBytes {
 			w.flush(to)
+		}
+		if w.err != nil {
+			break
 		}
 	}
 	w.b = append(w.b, ']')
 	w.optional(`,"good_enough":`, e.GoodEnough != nil, e.GoodEnough)
 	w.optional(`,"waited":`, e.Waited != nil, e.Waited)
 	w.optional(`,"sites":`, len(e.Sites) > 0, &e.Sites)
-	w.optional(`,"corrections":`, len(e.Corrections) > 0, &e.Corrections)
+	if len(e.Corrections) > 0 {
+		w.b = AppendJSONCorrections(append(w.b, `,"corrections":`...), e.Corrections)
+	}
 	w.optional(`,"warnings":`, len(e.Warnings) > 0, &e.Warnings)
 	w.optional(`,"infos":`, len(e.Infos) > 0, &e.Infos)
 	w.b = append(w.b, "}\n"...)
@@ -50,6 +57,15 @@ type evaluationWriter struct {
 	err error
 	// starts has where in b the text of each value of a series begins, and then where the last one's comma ends.
 	starts []int
+	names  []string
+}
+
+var evaluationWriters = sync.Pool{New: func() any { return new(evaluationWriter) }}
+
+func (w *evaluationWriter) close() {
+	buffers.Put(w.b)
+	w.b = nil
+	evaluationWriters.Put(w)
 }
 
 func (w *evaluationWriter) flush(to io.Writer) {
@@ -79,9 +95,14 @@ func (w *evaluationWriter) list(lead string, items func()) {
 	w.b = append(bytes.TrimSuffix(w.b, []byte{','}), ']')
 }
 
+// series writes one from its first label on.
 func (w *evaluationWriter) series(s *EvaluatedSeries) {
-	w.b = append(w.b, `{"labels":{`...)
-	for _, name := range slices.Sorted(maps.Keys(s.Labels)) {
+	w.names = w.names[:0]
+	for name := range s.Labels {
+		w.names = append(w.names, name)
+	}
+	slices.Sort(w.names)
+	for _, name := range w.names {
 		w.text("", name)
 		w.text(":", s.Labels[name])
 		w.b = append(w.b, ',')
@@ -140,6 +161,43 @@ func (w *evaluationWriter) presences(presences []string) {
 			w.b = append(w.b, ',')
 		}
 	}
+}
+
+// AppendJSONCorrections appends what a JSON library would. Every answer about a corrected site has some.
+func AppendJSONCorrections(b []byte, all []Correction) []byte {
+	w := evaluationWriter{b: b}
+	text := func(lead, s string, always bool) {
+		if always || s != "" {
+			w.text(lead, s)
+			w.b = append(w.b, ',')
+		}
+	}
+	number := func(lead string, n int64, always bool) {
+		if always || n != 0 {
+			w.b = append(strconv.AppendInt(append(w.b, lead...), n, 10), ',')
+		}
+	}
+	w.list("", func() {
+		for i := range all {
+			c := &all[i]
+			w.b = append(w.b, '{')
+			text(`"id":`, c.ID, false)
+			text(`"kind":`, string(c.Kind), true)
+			text(`"of":`, string(c.Of), false)
+			text(`"machine":`, c.Machine, false)
+			number(`"machines":`, int64(c.Machines), false)
+			text(`"metric":`, c.Metric, true)
+			number(`"from":`, c.From, true)
+			number(`"to":`, c.To, true)
+			number(`"made":`, c.Made, false)
+			text(`"reason":`, c.Reason, false)
+			text(`"by":`, c.By, false)
+			text(`"match":`, c.Match, false)
+			text(`"token":`, c.Token, false)
+			w.b = append(w.b[:len(w.b)-1], "},"...)
+		}
+	})
+	return w.b
 }
 
 // DecodeJSONEvaluation is [DecodeJSONAnswer] for the value of an expression.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -36,7 +37,11 @@ func fullEvaluation() *Evaluation {
 	one := Floats{1.5}
 	return &Evaluation{
 		Expr: "x", Times: []int64{7}, Age: 1500, Exact: true, GoodEnough: new(false), Waited: &Waited{Reason: WaitedTimeout, For: 9},
-		Sites: []string{"ayr"}, Corrections: []Correction{{ID: "c"}}, Warnings: []string{"w"}, Infos: []string{"i"},
+		Sites: []string{"ayr"}, Warnings: []string{"w"}, Infos: []string{"i"},
+		Corrections: []Correction{{
+			ID: "c", Kind: TakenBack, Of: Voided, Machine: "m", Machines: 2, Metric: "load", From: -1, To: 5, Made: 7,
+			Reason: "a \"b\" <\xff", By: "other", Match: `{os="x"}`, Token: "t",
+		}, {}},
 		Series: []EvaluatedSeries{{
 			Labels: map[string]string{"a": "b"}, Value: one, Lower: one, Upper: Floats{2}, Presence: []string{PresenceCertain},
 			Missing: []int64{1}, GoodEnough: []bool{true}, Estimate: one,
@@ -46,7 +51,7 @@ func fullEvaluation() *Evaluation {
 
 func TestEvaluationsAreWrittenAndReadAsByTheLibrary(t *testing.T) {
 	all := []*Evaluation{fullEvaluation(), {}}
-	for _, full := range []reflect.Value{reflect.ValueOf(*all[0]), reflect.ValueOf(all[0].Series[0])} {
+	for _, full := range []reflect.Value{reflect.ValueOf(*all[0]), reflect.ValueOf(all[0].Series[0]), reflect.ValueOf(all[0].Corrections[0])} {
 		for field, value := range full.Fields() {
 			if value.IsZero() {
 				t.Fatalf("the full evaluation lacks %s", field.Name)
@@ -65,7 +70,7 @@ func TestEvaluationsAreWrittenAndReadAsByTheLibrary(t *testing.T) {
 	}
 	for i, e := range all {
 		var text bytes.Buffer
-		if err := e.WriteJSON(&text); err != nil || text.String() != spell(e) {
+		if err := e.WriteJSON(&text, slices.Values(e.Series)); err != nil || text.String() != spell(e) {
 			t.Fatalf("evaluation %d: %v\n got %.600s\nwant %.600s", i, err, &text, spell(e))
 		}
 		read, err := DecodeJSONEvaluation(text.Bytes())

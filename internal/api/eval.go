@@ -2,12 +2,16 @@ package api
 
 import (
 	"context"
+	"iter"
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
@@ -97,11 +101,11 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 
 func sendEvaluation(w http.ResponseWriter, r *http.Request, x wire.Expression, result *expr.Result, now int64, waited *wire.Waited) error {
 	eachSeries := evaluatedSeriesBytes + evaluatedPointBytes*int64(result.At.Count)
-	reserved, labels := int64(len(result.Series)+1)*eachSeries, int64(0)
+	reserved, pairs := int64(len(result.Series)+1)*eachSeries, int64(0)
 	for i := range result.Series {
-		labels += int64(result.Series[i].Labels.Len())
+		pairs += int64(result.Series[i].Labels.Len())
 	}
-	if err := memory.Grow(r.Context(), reserved+labels*evaluatedLabelBytes); err != nil {
+	if err := memory.Grow(r.Context(), reserved+pairs*evaluatedLabelBytes); err != nil {
 		return err
 	}
 	reply := evaluation(x, result)
@@ -111,7 +115,7 @@ func sendEvaluation(w http.ResponseWriter, r *http.Request, x wire.Expression, r
 		reply.Age = wire.Duration(now - result.At.First)
 	}
 	text := &reservedText{ctx: r.Context(), reserved: reserved / 2}
-	if err := reply.WriteJSON(text); err != nil {
+	if err := reply.WriteJSON(text, evaluatedSeries(x, result)); err != nil {
 		return err
 	}
 	return text.send(w)
@@ -136,11 +140,11 @@ var presences = [...]string{
 	bounds.Absent: wire.PresenceAbsent, bounds.Possible: wire.PresencePossible, bounds.Certain: wire.PresenceCertain,
 }
 
+// evaluation returns the reply without its series.
 func evaluation(x wire.Expression, result *expr.Result) *wire.Evaluation {
 	reply := &wire.Evaluation{
 		Expr: x.Expr, Times: make([]int64, result.At.Count), Exact: result.Exact(),
-		Series: make([]wire.EvaluatedSeries, 0, len(result.Series)), Warnings: result.Warnings, Infos: result.Infos,
-		Corrections: result.Corrections,
+		Warnings: result.Warnings, Infos: result.Infos, Corrections: result.Corrections,
 	}
 	for i := range reply.Times {
 		reply.Times[i] = result.At.At(i)
@@ -149,38 +153,54 @@ func evaluation(x wire.Expression, result *expr.Result) *wire.Evaluation {
 	if tolerant {
 		reply.GoodEnough = new(allGoodEnough(result, tolerance))
 	}
+	return reply
+}
+
+// evaluatedSeries yields those of a result that the asker wants. Each uses the memory of the one before.
+func evaluatedSeries(x wire.Expression, result *expr.Result) iter.Seq[wire.EvaluatedSeries] {
+	tolerance, tolerant := toleranceOf(x.Tolerance)
 	least := bounds.Possible
 	if x.Certain {
 		least = bounds.Certain
 	}
-	for i, series := range result.Series {
-		if !slices.ContainsFunc(series.Points, func(p bounds.Point) bool { return p.Presence >= least }) {
-			continue
-		}
-		columns := evaluatedSeries(series, least)
-		if tolerant {
-			for _, p := range series.Points {
-				columns.GoodEnough = append(columns.GoodEnough, goodEnough(p, tolerance))
+	return func(yield func(wire.EvaluatedSeries) bool) {
+		s := seriesColumns.Get().(*wire.EvaluatedSeries)
+		defer seriesColumns.Put(s)
+		for i, series := range result.Series {
+			if !slices.ContainsFunc(series.Points, func(p bounds.Point) bool { return p.Presence >= least }) {
+				continue
+			}
+			setColumns(s, series, least)
+			columns := *s
+			if tolerant {
+				for _, p := range series.Points {
+					columns.GoodEnough = append(columns.GoodEnough, goodEnough(p, tolerance))
+				}
+			}
+			if x.Estimate {
+				columns.Estimate = wire.Floats{result.Estimates[i]}
+			}
+			if !yield(columns) {
+				return
 			}
 		}
-		if x.Estimate {
-			columns.Estimate = wire.Floats{result.Estimates[i]}
-		}
-		reply.Series = append(reply.Series, columns)
 	}
-	return reply
 }
 
-// evaluatedSeries gives no figures for the points whose presence is below the least.
-func evaluatedSeries(series expr.Series, least bounds.Presence) wire.EvaluatedSeries {
+var seriesColumns = sync.Pool{New: func() any { return &wire.EvaluatedSeries{Labels: map[string]string{}} }}
+
+// setColumns gives no figures for the points whose presence is below the least.
+func setColumns(s *wire.EvaluatedSeries, series expr.Series, least bounds.Presence) {
+	clear(s.Labels)
+	series.Labels.Range(func(l labels.Label) { s.Labels[l.Name] = l.Value })
 	n := len(series.Points)
-	figures := slices.Repeat(wire.Floats{math.NaN()}, 3*n)
-	s := wire.EvaluatedSeries{
-		Labels: series.Labels.Map(), Value: figures[:n], Lower: figures[n : 2*n], Upper: figures[2*n:],
-		Presence: make([]string, n), Missing: make([]int64, n),
-	}
-	for i, p := range series.Points {
-		if s.Presence[i] = presences[p.Presence]; p.Presence == bounds.Absent {
+	s.Value, s.Lower, s.Upper = buffers.Sized(s.Value, n), buffers.Sized(s.Lower, n), buffers.Sized(s.Upper, n)
+	s.Presence, s.Missing = buffers.Sized(s.Presence, n), buffers.Sized(s.Missing, n)
+	for i := range series.Points {
+		p := &series.Points[i]
+		s.Presence[i], s.Missing[i] = presences[p.Presence], 0
+		s.Value[i], s.Lower[i], s.Upper[i] = math.NaN(), math.NaN(), math.NaN()
+		if p.Presence == bounds.Absent {
 			continue
 		}
 		if s.Missing[i] = p.Missing; p.Presence >= least {
@@ -191,5 +211,4 @@ func evaluatedSeries(series expr.Series, least bounds.Presence) wire.EvaluatedSe
 			s.Value[i] = p.Value()
 		}
 	}
-	return s
 }

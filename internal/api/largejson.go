@@ -3,13 +3,13 @@ package api
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -37,7 +37,7 @@ func (s *server) writeLargeJSON(w http.ResponseWriter, r *http.Request, document
 // reservedText is a reply in pieces, with its memory on its request's account. Labels may make it any size.
 type reservedText struct {
 	ctx            context.Context
-	pieces         net.Buffers
+	pieces         [][]byte // lent by package buffers
 	size, reserved int64
 }
 
@@ -63,18 +63,25 @@ func (t *reservedText) Write(b []byte) (int, error) {
 		}
 		t.reserved += more
 	}
-	if last := len(t.pieces) - 1; last >= 0 && len(t.pieces[last])+len(b) <= pieceBytes {
+	if last := len(t.pieces) - 1; last >= 0 && len(t.pieces[last])+len(b) <= cap(t.pieces[last]) {
 		t.pieces[last] = append(t.pieces[last], b...)
 	} else {
-		t.pieces = append(t.pieces, append([]byte(nil), b...))
+		t.pieces = append(t.pieces, append(buffers.Get(max(len(b), int(min(t.size, pieceBytes)))), b...))
 	}
 	return len(b), t.ctx.Err()
 }
 
+// send may be called once.
 func (t *reservedText) send(w http.ResponseWriter) error {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Length", strconv.FormatInt(t.size, 10))
 	w.Header().Set("Cache-Control", "no-store")
-	_, err := t.pieces.WriteTo(w)
-	return err
+	for _, piece := range t.pieces {
+		_, err := w.Write(piece)
+		if err != nil {
+			return err
+		}
+		buffers.Put(piece)
+	}
+	return nil
 }

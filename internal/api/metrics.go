@@ -29,9 +29,13 @@ func newMetrics(r prometheus.Registerer) *metrics {
 // forPath returns a function that records a request of one route.
 func (m *metrics) forPath(path string) func(status int, took time.Duration) {
 	duration := m.duration.WithLabelValues(path)
-	m.requests.WithLabelValues(path, "200") // so that rate() sees the first request
+	succeeded := m.requests.WithLabelValues(path, "200") // so that rate() sees the first request
 	return func(status int, took time.Duration) {
-		m.requests.WithLabelValues(path, strconv.Itoa(cmp.Or(status, http.StatusOK))).Inc()
+		if cmp.Or(status, http.StatusOK) == http.StatusOK {
+			succeeded.Inc()
+		} else {
+			m.requests.WithLabelValues(path, strconv.Itoa(status)).Inc()
+		}
 		duration.Observe(took.Seconds())
 	}
 }

@@ -89,7 +89,7 @@ func (s *MatcherSet) Parse(text string) (Matchers, error) {
 	case len(text) > maxMatchBytes:
 		return nil, wire.TooLargef(
 			"match has %d bytes, limit %d: select by site or label, or split the request", len(text), maxMatchBytes)
-	case lex(text).next().Typ != parser.LEFT_BRACE:
+	case text[0] != '{' && lex(text).next().Typ != parser.LEFT_BRACE:
 		text = "{" + text + "}"
 	}
 	matchers, err := s.parseBraced(lex(text))
@@ -152,18 +152,20 @@ func (s *MatcherSet) parseOne(first parser.Item, lexer tokens) (_ *Matcher, err 
 type tokens struct {
 	text  string
 	lexer *parser.Lexer
+	item  *parser.Item // which the lexer fills
 }
 
 // lex hides U+FFFD behind a character of the same length: names may hold it, but the lexer takes it
 // for broken UTF-8.
 func lex(text string) tokens {
-	return tokens{text, parser.Lex(strings.ReplaceAll(text, "\ufffd", "\ufffc"))}
+	return tokens{text, parser.Lex(strings.ReplaceAll(text, "\ufffd", "\ufffc")), new(parser.Item)}
 }
 
-func (t tokens) next() (token parser.Item) {
-	for t.lexer.NextItem(&token); token.Typ == parser.COMMENT; {
-		t.lexer.NextItem(&token)
+func (t tokens) next() parser.Item {
+	for t.lexer.NextItem(t.item); t.item.Typ == parser.COMMENT; {
+		t.lexer.NextItem(t.item)
 	}
+	token := *t.item
 	if token.Typ == parser.STRING {
 		token.Val = t.text[token.Pos:][:len(token.Val)]
 	}
@@ -214,7 +216,11 @@ func (m *Matcher) cost() time.Duration {
 // only returns a list of values outside which the label cannot match, or nil if none is known.
 func (ms Matchers) only(label string) []string {
 	for _, m := range ms {
-		if values := m.values(); m.Name == label && values != nil {
+		if m.Name != label {
+			continue
+		}
+		values := m.values()
+		if values != nil {
 			return values
 		}
 	}

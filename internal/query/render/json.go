@@ -80,7 +80,7 @@ func appendHead(b []byte, a *wire.Answer) []byte {
 		b = appendMarshaled(append(b, `,"sites":`...), a.Sites)
 	}
 	if a.Corrections != nil {
-		b = appendMarshaled(append(b, `,"corrections":`...), a.Corrections)
+		b = wire.AppendJSONCorrections(append(b, `,"corrections":`...), a.Corrections)
 	}
 	if a.Warnings != nil {
 		b = appendMarshaled(append(b, `,"warnings":`...), a.Warnings)
