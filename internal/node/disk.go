@@ -25,6 +25,7 @@ func (n *Node) holdRoom() error {
 	for failed := false; ; {
 		use := n.diskUse()
 		n.room.note(time.Now(), use)
+		n.cachesAll.Store(use.fitsCache(n.keeper.Current().Cluster, n.cfg.Memory))
 		if use.wantsTotalsRoom() {
 			n.removeTotals()
 		}
@@ -89,6 +90,13 @@ func (n *Node) diskUse() diskUse {
 		u.free = unknownRoom
 	}
 	return u
+}
+
+// fitsCache tells whether a node with the mean number of replicas, each as large as those that this node serves, needs at most
+// half of some memory for their files.
+func (u diskUse) fitsCache(c *placement.Cluster, memory int64) bool {
+	shares := int64(len(u.serving) * len(c.Holders()))
+	return shares > 0 && u.stored/shares*int64(placement.Replicas*len(c.Shards)) <= memory/2
 }
 
 // disk tells the inventory what room the replicas have. Until they are open, their own size is not known.

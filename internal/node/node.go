@@ -78,6 +78,8 @@ type Node struct {
 
 	member, stopping atomic.Bool
 	hasReadAhead     atomic.Bool
+	cachesAll        atomic.Bool
+	told             toldLoad
 	load             atomic.Int64 // in percent of its cores
 	// ctx ends when the node stops; its cause is the failure, if there was one.
 	ctx   context.Context
@@ -132,6 +134,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	n.spawn(n.logReadiness)
 	n.spawn(n.logWarnings)
 	n.spawn(n.measureLoad)
+	n.spawn(n.tellLoad)
 	n.spawn(func() error {
 		select {
 		case err := <-n.keeper.Failed():
@@ -219,7 +222,8 @@ func (n *Node) assemble() (err error) {
 	}
 	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
-		Asked: n.ingest.NoteQuestion, Worked: n.ledger.Worked, Now: n.keeper.Now, Connections: cfg.maxConnections(),
+		CachesAll: n.cachesAll.Load,
+		Asked:     n.ingest.NoteQuestion, Worked: n.noteWork, Now: n.keeper.Now, Connections: cfg.maxConnections(),
 		Programs: programs, KeepToCores: cfg.ownsProcess && runtime.NumCPU() > cfg.Cores,
 		Totals: totals.Config{Memory: cfg.totalsMemory(), Audit: cfg.AuditTotals},
 	})

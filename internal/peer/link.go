@@ -170,7 +170,7 @@ func (l *link) watch() {
 func (l *link) beat(socket net.Conn, theirs *hello) error {
 	defer socket.Close()
 	defer context.AfterFunc(l.ctx, func() { socket.Close() })()
-	var beat, reply [1]byte
+	beat, reply := [1]byte{beatWantsLoad}, [1]byte{}
 	var usual time.Duration
 	countLoss := l.losses.counter(socket)
 	for l.t.isScreened(theirs) {
@@ -186,8 +186,10 @@ func (l *link) beat(socket net.Conn, theirs *hello) error {
 			return err
 		}
 		countLoss()
-		l.sound.Store(reply[0] == echoSound)
-		l.wasSound.Store(l.wasSound.Load() || reply[0] == echoSound)
+		sound := reply[0]&echoSound != 0
+		l.sound.Store(sound)
+		l.wasSound.Store(l.wasSound.Load() || sound)
+		l.t.gauge.Loaded(l.node, loadOf(reply[0]))
 		l.echoed.Store(l.t.uptime())
 		l.t.gauge.Pinged(l.node, time.Since(sent))
 		usual += (time.Since(sent) - usual) / 16
@@ -230,7 +232,7 @@ func (t *Transport) echo(socket net.Conn, welcome func() bool) {
 		if _, err := io.ReadFull(socket, beat[:]); err != nil {
 			return
 		}
-		beat[0] = t.echoByte()
+		beat[0] = t.echoTo(beat[0])
 		if _, err := socket.Write(beat[:]); err != nil {
 			return
 		}

@@ -102,7 +102,8 @@ type Transport struct {
 
 	unscreenedUntil atomic.Int64 // the uptime until which a node of an older version counts as present
 
-	sound    atomic.Bool // what its echoes say
+	sound    atomic.Bool   // what its echoes say
+	loadBits atomic.Uint32 // likewise
 	wasReady atomic.Bool
 	cluster  atomic.Pointer[string]
 	links    atomic.Pointer[map[string]*link]

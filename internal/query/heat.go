@@ -58,14 +58,14 @@ func (h *heat) cool() {
 // noteHeat finds out which replicas have the call's files cached.
 func (c *call) noteHeat() {
 	p := c.plan
-	if p.cachedByAll {
-		c.cached = recentFiles
+	if p.cachedByAll || c.service.CachesAll != nil && c.service.CachesAll() {
+		c.cached |= sharedFiles
 	}
 	selected := p.selected
 	if len(selected) == 0 {
 		selected = p.targets
 	}
 	if len(selected) > 0 && !c.background && c.service.router.heat.note(selected[0].Slice.ID, c.cost(), len(c.costs), len(p.snapshot.Nodes)) {
-		c.cached = hotFiles
+		c.cached |= hotFiles
 	}
 }

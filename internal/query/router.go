@@ -21,6 +21,8 @@ const (
 	remoteCost = 3 * time.Millisecond
 	// chance is the most that is added at random, to break ties.
 	chance = 300 * time.Microsecond
+	// loadCost is added for each doubling of a node's load. It decides among replicas that are otherwise as good.
+	loadCost = 3 * chance
 	// gatheredCost is how much work a node that is asked anyway gets before another is involved. Its cores share
 	// that, while each further node costs half a millisecond of messages, barriers and waking.
 	gatheredCost = 6 * time.Millisecond
@@ -141,17 +143,28 @@ type caching int
 
 const (
 	// homeFiles are cached by each shard's home.
-	homeFiles caching = iota
-	// All replicas cache recentFiles, which are of the last sharedDays, and hotFiles, which are of a hot site.
-	recentFiles
+	homeFiles caching = 0
+	// All replicas cache sharedFiles, which are of the last sharedDays or of a cluster that has memory for all, and
+	// hotFiles, which are of a hot site.
+	sharedFiles caching = 1 << iota
 	hotFiles
+	// familyTotals, beside any of those, are stored only by the warm replicas.
+	familyTotals
 )
+
+// places returns how many of a shard's replicas, in their order, can answer from shared files at the usual cost.
+func (c caching) places() int {
+	if c&familyTotals != 0 {
+		return warmReplicas
+	}
+	return placement.Replicas
+}
 
 // assign spreads shards over the replicas that have not been tried, the costliest first, each to
 // the node that would finish soonest. It also returns the shards that have no replica left, and the
 // nodes that it found shunned.
 //
-// A small question about recent days ignores the homes, and takes as few nodes as it can. A hot one takes any.
+// A small or scattered question about shared files ignores the homes, and takes as few nodes as it can. A hot one takes any.
 func (r *router) assign(
 	cluster *placement.Cluster, shards []int, costs map[int]time.Duration, cached caching, tried []string,
 ) (chosen []*assignment, left []int, shunned []string) {
@@ -161,9 +174,11 @@ func (r *router) assign(
 	whole := v.whole
 	var homes map[int]string
 	switch {
-	case cached == hotFiles: // the same few nodes hold most of its shards each time
+	case cached&hotFiles != 0: // the same few nodes hold most of its shards each time
 		v.favourWideHolders(cluster, shards, 0)
-	case cached == recentFiles && whole <= smallQuestion:
+	case cached&sharedFiles != 0 && isScattered(cluster, len(shards), whole):
+		homes = v.cover(cluster, shards, costs, cached.places())
+	case cached&sharedFiles != 0 && whole <= smallQuestion:
 		v.favourWideHolders(cluster, shards, coverBonus)
 	default:
 		homes = v.homes(cluster, shards)
@@ -182,7 +197,7 @@ func (r *router) assign(
 			}
 			if !c.weighed {
 				c.weighed, c.ahead = true, r.ahead(c.node, whole <= sched.LightCost)
-				c.wait += c.ahead + r.reluctance(c.node, now)
+				c.wait += c.ahead + r.reluctance(c.node, now) + time.Duration(math.Log2(c.load)*float64(loadCost))
 			}
 			wait, patience := c.wait+c.handicap, max(min(homeBonus*costs[shard], farCost/2), homePatience)
 			if c.node == homes[shard] {

@@ -80,7 +80,7 @@ func TestASmallQuestionAsksFewNodesUnlessOnlyTheHomesHaveItsFiles(t *testing.T) 
 		nodes  int
 		cached caching
 		most   float64
-	}{{3, recentFiles, 1}, {6, recentFiles, 3.5}, {6, homeFiles, 6}} {
+	}{{3, sharedFiles, 1}, {6, sharedFiles, 3.5}, {6, homeFiles, 6}} {
 		cluster, r := &placement.Cluster{Shards: foundedOn(c.nodes)}, newRouter("n1", func(string) bool { return true }, new(gauge.Gauge))
 		asked := 0
 		for range rounds {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type candidate struct {
 	wait    time.Duration
 	weighed bool
 	lag     time.Duration
+	// load is what it has told, or else this node's own. It is never 0.
+	load float64
 }
 
 // replica is a candidate for one shard. Its handicap is 0 if it is sound, and near enough.
@@ -50,6 +53,7 @@ func (v *survey) look(node string) *candidate {
 		return c
 	}
 	c = &candidate{assignment: assignment{node: node, kind: kindOf(v.whole), distance: v.router.gauge.Distance(node)}}
+	c.load = cmp.Or(v.router.gauge.Load(node), v.router.gauge.Load(v.router.self), 1)
 	if v.whole > smallQuestion {
 		c.lag = v.router.lag(node)
 	}
@@ -118,10 +122,10 @@ func (v *survey) warm(shard *placement.Shard) (nodes []string) {
 	return nodes
 }
 
-// home returns the first of a shard's warm replicas, if there is one, or the second if the first lags.
+// home returns the first of a shard's warm replicas, if there is one, or the second if that relieves the first.
 func (v *survey) home(shard *placement.Shard) string {
 	switch warm := v.warm(shard); {
-	case len(warm) > 1 && relieves(shard.ID, v.nodes[warm[0]].lag, v.nodes[warm[1]].lag):
+	case len(warm) > 1 && relieves(shard.ID, v.nodes[warm[0]], v.nodes[warm[1]]):
 		return warm[1]
 	case len(warm) > 0:
 		return warm[0]

@@ -56,6 +56,7 @@ type Gauge struct {
 type record struct {
 	trips    []time.Duration // the latest round trips
 	distance time.Duration
+	load     float64
 	standing [kinds]standing
 }
 
@@ -101,6 +102,20 @@ func (g *Gauge) Distance(node string) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.record(node).distance
+}
+
+// Loaded takes in how busy a node says that it is, where 1 is all its cores, and 0 is unknown.
+func (g *Gauge) Loaded(node string, load float64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.record(node).load = load
+}
+
+// Load returns the last load of a node.
+func (g *Gauge) Load(node string) float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.record(node).load
 }
 
 // Near tells whether a distance is about as good as the least that is to be had.
