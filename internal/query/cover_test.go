@@ -110,29 +110,3 @@ func TestASmallQuestionAboutSharedFilesGoesToTheLeastBusyReplica(t *testing.T) {
 		t.Errorf("of %v, these are asked: %v", order, byNode)
 	}
 }
-
-func TestABusyHomeIsRelievedByItsStandInsInProportion(t *testing.T) {
-	for _, c := range []struct {
-		home, others float64
-		least, most  int
-	}{{0.9, 0.85, 12, 12}, {0.4, 0.1, 12, 12}, {0.9, 0, 12, 12}, {0.9, 0.75, 7, 11}, {2, 0.5, 4, 8}} {
-		w := newWideQuestions(time.Millisecond, "")
-		for _, n := range w.Nodes {
-			w.gauge.Loaded(n.Name, c.others)
-		}
-		w.gauge.Loaded(w.self, c.home)
-		w.gauge.Loaded("n7", c.home)
-		kept := 0
-		for shard, home := range w.survey(w.costs, nil).homes(w.Cluster, slices.Collect(maps.Keys(w.costs))) {
-			order := w.Shards[shard].Ordered()
-			if home == "n7" {
-				kept++
-			} else if home != order[0] && (order[0] != "n7" || home != order[1]) {
-				t.Errorf("%+v: the shard of %v goes to %s", c, order, home)
-			}
-		}
-		if kept < c.least || kept > c.most {
-			t.Errorf("%+v: the home keeps %d of its 12 shards", c, kept)
-		}
-	}
-}

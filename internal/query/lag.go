@@ -16,14 +16,6 @@ const (
 	lagReplies = 3
 )
 
-// A home that says it is busier than its stand-in is relieved too, in a cluster of any size, and before any queue forms.
-const (
-	// A home below busyLoad keeps its shards, since the stand-in's cache is colder.
-	busyLoad = 0.5
-	// Loads that differ by a factor of up to evenLoads count as even. The share of shards that goes is reliefGain times the rest.
-	evenLoads, reliefGain = 1.1, 2
-)
-
 func (l *nodeLoad) lagAt(now time.Time) time.Duration {
 	return time.Duration(float64(l.lag) * math.Exp2(-float64(now.Sub(l.lagged))/float64(lagHalfLife)))
 }
@@ -46,13 +38,10 @@ func (r *router) lag(node string) time.Duration {
 	return 0
 }
 
-// relieves tells whether a shard should go from its home to its second warm replica, given their lags and loads.
+// relieves tells whether a shard should go to its second warm replica, given the lags of its home and of that.
 // The further they are apart, the more shards go, up to half. All nodes send the same shards first, so that few
 // are cached twice.
-func relieves(shard int, home, second *candidate) bool {
+func relieves(shard int, home, second time.Duration) bool {
 	_, order := math.Modf(float64(shard) * math.Phi) // evenly spread, whatever the stride of a home's shards
-	if float64(home.lag-second.lag-homePatience) > 2*order*float64(home.lag) {
-		return true
-	}
-	return home.load > busyLoad && order < min(reliefGain*(home.load/second.load-evenLoads), 0.5)
+	return float64(home-second-homePatience) > 2*order*float64(home)
 }

@@ -122,10 +122,10 @@ func (v *survey) warm(shard *placement.Shard) (nodes []string) {
 	return nodes
 }
 
-// home returns the first of a shard's warm replicas, if there is one, or the second if that relieves the first.
+// home returns the first of a shard's warm replicas, if there is one, or the second if the first lags.
 func (v *survey) home(shard *placement.Shard) string {
 	switch warm := v.warm(shard); {
-	case len(warm) > 1 && relieves(shard.ID, v.nodes[warm[0]], v.nodes[warm[1]]):
+	case len(warm) > 1 && relieves(shard.ID, v.nodes[warm[0]].lag, v.nodes[warm[1]].lag):
 		return warm[1]
 	case len(warm) > 0:
 		return warm[0]
