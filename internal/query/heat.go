@@ -58,6 +58,9 @@ func (h *heat) cool() {
 // noteHeat finds out which replicas have the call's files cached.
 func (c *call) noteHeat() {
 	p := c.plan
+	if p.cachedByAll { // even the third replica has the families of the latest days, and scans the rest quickly
+		c.cached &^= familyTotals
+	}
 	if p.cachedByAll || c.service.CachesAll != nil && c.service.CachesAll() {
 		c.cached |= sharedFiles
 	}

@@ -148,7 +148,7 @@ const (
 	// hotFiles, which are of a hot site.
 	sharedFiles caching = 1 << iota
 	hotFiles
-	// familyTotals, beside any of those, are stored only by the warm replicas.
+	// familyTotals, beside any of those, are stored only by the warm replicas. Without them, the third takes twenty times as long.
 	familyTotals
 )
 
@@ -191,8 +191,9 @@ func (r *router) assign(
 		var soonest time.Duration
 		replicas := v.replicas(&cluster.Shards[shard])
 		bothWarm := homes != nil && !slices.ContainsFunc(replicas[:warmReplicas], func(c replica) bool { return c.candidate == nil || c.handicap > 0 })
+		spared := cached&familyTotals != 0 && slices.ContainsFunc(replicas[:warmReplicas], func(c replica) bool { return c.candidate != nil && c.handicap == 0 })
 		for i, c := range replicas {
-			if c.candidate == nil {
+			if c.candidate == nil || spared && i >= warmReplicas {
 				continue
 			}
 			if !c.weighed {
@@ -202,7 +203,7 @@ func (r *router) assign(
 			wait, patience := c.wait+c.handicap, max(min(homeBonus*costs[shard], farCost/2), homePatience)
 			if c.node == homes[shard] {
 				wait -= max(patience, c.ahead/2) // long queues differ by chance
-			} else if bothWarm && i >= warmReplicas { // it has neither the files cached nor the totals of families
+			} else if bothWarm && i >= warmReplicas { // it has no files cached
 				wait += patience
 			}
 			if best == nil || wait < soonest {

@@ -74,6 +74,22 @@ func TestABusyHomePassesItsShardToTheStandIn(t *testing.T) {
 	}
 }
 
+func TestAQuestionThatCutsSlicesGoesToTheThirdChoiceOnlyIfNoOtherIsSound(t *testing.T) {
+	cluster := &placement.Cluster{Shards: foundedOn(3)}
+	order := cluster.Shards[0].Ordered()
+	for _, c := range []struct {
+		down []string
+		want string
+	}{{nil, order[0]}, {order[:1], order[1]}, {order[1:2], order[0]}, {order[:2], order[2]}} {
+		r := newRouter(order[2], func(node string) bool { return !slices.Contains(c.down, node) }, new(gauge.Gauge))
+		r.load(order[0]).heavy, r.load(order[1]).heavy = time.Minute, time.Minute
+		chosen, _, _ := r.assign(cluster, []int{0}, map[int]time.Duration{0: 2 * sched.LightCost}, familyTotals, nil)
+		if chosen[0].node != c.want {
+			t.Errorf("without %v, %s is asked, of %v", c.down, chosen[0].node, order)
+		}
+	}
+}
+
 func TestASmallQuestionAsksFewNodesUnlessOnlyTheHomesHaveItsFiles(t *testing.T) {
 	const rounds = 200
 	for _, c := range []struct {

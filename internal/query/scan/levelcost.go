@@ -34,11 +34,6 @@ func (q *Question) usesTotals(s catalog.Selected) bool {
 		(q.wantsWhole(s) || len(s.Sources) <= maxTaskSources && q.totalsCost(s) <= 2*maxTaskCost)
 }
 
-// TakesFamilies tells whether the question may use the totals of families for a slice.
-func (q *Question) TakesFamilies(s catalog.Selected) bool {
-	return q.mayUseTotals() && !q.wantsWhole(s)
-}
-
 func (q *Question) wantsWhole(s catalog.Selected) bool { return s.Whole && q.InOneGroup(s) }
 
 // walks tells whether the question goes through each reading of a source.

@@ -28,6 +28,11 @@ func (q *Question) mayUseTotals() bool {
 	return q.Level && q.Across == model.AcrossSum && !q.ByMachine() && q.Buckets <= totals.MostBuckets
 }
 
+// ReadsFamilies tells whether running totals can answer for a slice only from the levels of its families.
+func (q *Question) ReadsFamilies(s catalog.Selected) bool {
+	return q.mayUseTotals() && len(s.Sources) > 1 && !q.wantsWhole(s)
+}
+
 // divideTotals takes what running totals serve out of the selected sources, and adds tasks for it. It returns their
 // expected cost.
 func (s *scan) divideTotals(keeper *totals.Keeper, idleCores int) (total time.Duration) {

@@ -1,0 +1,1 @@
+# Few nodes for a wide question, and even load
