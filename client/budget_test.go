@@ -133,11 +133,13 @@ func TestAllCallsOfAProducerStayAwayAfterAHangUp(t *testing.T) {
 		if n := askedInAll(nodes); n > 20 || time.Since(began) > 110*time.Second {
 			t.Errorf("dialled %d times in %v", n, time.Since(began))
 		}
+		synctest.Wait() // for any probe by which the producer returns to a node that it prefers
 		began = time.Now()
 		for range 6 {
 			must(c.Cluster(t.Context()))
 		}
-		if got := askedOf(nodes); slices.Max(got) < 5 || time.Since(began) > 0 {
+		got := askedOf(nodes)
+		if slices.Max(got) < 6 || time.Since(began) > 0 {
 			t.Errorf("afterwards asked %v in %v", got, time.Since(began))
 		}
 	})
