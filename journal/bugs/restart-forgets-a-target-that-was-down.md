@@ -15,8 +15,7 @@ the relay restarted between the target's first `up` of 1 and its sample, or the 
 Now the note has the time of that first `up`, so that only the first good scrape's metrics get the hole. It goes when they have all come, or after 30 days, as idle books do.
 If a restarted relay finds the target down within two hours of that `up`, the sample may still be on its way. So the downtime then counts from the first failure, which can only widen a tail.
 
-**What stays.** The note is lost with its spool, and forgotten if the target stays away for 30 days. It has no site, so after a restart with another `--site` the earlier time counts there.
-That is listed as open, with [a script](../../e2e/known/scripts/producers/new-site-takes-a-first-downtime.py).
+**What stays.** The note is lost with its spool, and forgotten if the target stays away for 30 days. At first it had no site, which was [another bug](new-site-takes-a-first-downtime.md).
 
 **Test.** `testdata/restart-forgets-a-target-that-was-down.list` fails without the fix, as does the same with a new label for the site.
 `TestAFirstDowntimeOutlastsARestart` has the later cases, and `TestANoteOfADowntimeIsForgotten` the note's end.

@@ -27,14 +27,20 @@ const samplesLag = 2 * time.Hour
 type downMetric struct {
 	name  string
 	since int64
+	// noted is when the relay learnt of that, by its own clock. The flags that it had then describe the machine.
+	noted int64
 }
 
-func (d downtime) sinceOf(metric string) int64 {
+func (d downtime) of(metric string) downMetric {
 	at := slices.IndexFunc(d.metrics, func(m downMetric) bool { return m.name == metric })
 	if at < 0 {
-		return 0
+		return downMetric{}
 	}
-	return d.metrics[at].since
+	return d.metrics[at]
+}
+
+func (d *delivery) addDowntime(down downMetric) {
+	d.downSince, d.downNoted = earlier(d.downSince, down.since), earlier(d.downNoted, down.noted)
 }
 
 // noteDown takes in a report that is no stale marker. Unless since is zero, its target has been down from then on,
@@ -57,8 +63,8 @@ func (t *targets) noteDown(r *report, since, now int64) {
 			d.upSince = 0
 		}
 		for _, rule := range r.rules {
-			if !rule.Sum && !t.fed[key{r.machine, rule}] && d.sinceOf(rule.As) == 0 {
-				d.metrics = append(slices.Clip(d.metrics), downMetric{rule.As, since})
+			if !rule.Sum && !t.fed[key{r.machine, rule}] && d.of(rule.As).since == 0 {
+				d.metrics = append(slices.Clip(d.metrics), downMetric{rule.As, since, now})
 			}
 		}
 		if isAgain || len(d.metrics) > known || isKnown && distance(now, d.heard) > (24*time.Hour).Milliseconds() {
@@ -93,14 +99,14 @@ func (t *targets) resumeDown(of name, d downtime) {
 	t.downs[of] = d
 }
 
-// notedDown returns since when a machine's target has been down for a source that has had no series, or zero.
-func (t *targets) notedDown(k key, job string) int64 {
+// notedDown returns since when a machine's target has been down for a source that has had no series, if it has.
+func (t *targets) notedDown(k key, job string) downMetric {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.fed[k] {
-		return 0
+		return downMetric{}
 	}
-	return t.downs[name{k.machine, job}].sinceOf(k.rule.As)
+	return t.downs[name{k.machine, job}].of(k.rule.As)
 }
 
 // saveDowns stores the notes that have changed.
@@ -115,6 +121,7 @@ func (r *request) saveDowns() {
 	for _, of := range unsaved {
 		d, isKept := t.downs[of]
 		if isKept {
+			r.tx.RememberFlags()
 			r.save(0, &note{kind: downNote, name: of, down: d})
 		} else {
 			r.tx.SetNote(noteID(downNote, of, 0), nil)

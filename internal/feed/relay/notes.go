@@ -431,7 +431,7 @@ func (n *note) code(c *coder) {
 	case downNote:
 		codeList(c, &n.down.metrics, func(m *downMetric) {
 			c.texts(&m.name)
-			c.ints(&m.since)
+			c.ints(&m.since, &m.noted)
 		})
 		c.ints(&n.down.upSince, &n.down.heard)
 	case sitesNote:

@@ -172,6 +172,7 @@ func (f *feed) close() {
 	}
 	if f.downSince != 0 {
 		f.tx.Due(f.source, f.downSince)
+		f.tx.KnownSince(f.source, f.downSince, f.downNoted)
 	}
 	f.tx.Quicken(f.source, client.Duration(f.pace.Pace(f.interval)))
 	f.source.Memo = f.bytes()

@@ -55,7 +55,8 @@ type delivery struct {
 	// ran is time in which the machine ran, though it has no sample to show for that.
 	ran model.Span
 	// downSince is when a target that would feed the source was first found down, if it has never been up.
-	downSince int64
+	// downNoted is when the relay learnt of that, if a note says so.
+	downSince, downNoted int64
 	// unnamed are the targets that are down and have not named their machines, if the source stands for those.
 	unnamed []downTarget
 }
@@ -297,7 +298,8 @@ func (r *request) deliverReports(reports []report) {
 				continue
 			}
 			d := r.deliveryFor(key{report.machine, rule})
-			d.downSince = earlier(earlier(d.downSince, since), r.targets.notedDown(d.key, report.job))
+			d.downSince = earlier(d.downSince, since)
+			d.addDowntime(r.targets.notedDown(d.key, report.job))
 		}
 	}
 }
@@ -323,7 +325,7 @@ func (r *request) take(s *sent, rule *Rule) (refused int) {
 	one, from := sample{series: a.series, replica: a.replica, target: a.instance}, len(d.samples)
 	job := s.labels.get("job")
 	if len(s.samples) > 0 {
-		d.downSince = earlier(d.downSince, r.targets.downBefore(d.key, job, s.samples[0].Timestamp))
+		d.addDowntime(r.targets.downBefore(d.key, job, s.samples[0].Timestamp))
 	}
 	r.targets.gives(machine, job, a.instance, rule)
 	if a.unusable {

@@ -80,19 +80,20 @@ func (t *targets) gives(machine, job string, target int64, rule *Rule) {
 	}
 }
 
-// downBefore returns since when a machine's target had been down, if that lasted from its start until a source's first sample. Or zero.
-func (t *targets) downBefore(k key, job string, first int64) int64 {
+// downBefore returns since when a machine's target had been down, if that lasted from its start until a source's first sample.
+func (t *targets) downBefore(k key, job string, first int64) (down downMetric) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	one := cmp.Or(t.machines[k.machine][job], &target{model.Forever, model.Forever})
-	since, noted := one.downSince, t.downs[name{k.machine, job}]
+	noted := t.downs[name{k.machine, job}]
 	if noted.upSince == 0 || first <= noted.upSince {
-		since = earlier(noted.sinceOf(k.rule.As), since)
+		down = noted.of(k.rule.As)
 	}
-	if since < first && first <= one.upSince && !t.fed[k] {
-		return since
+	down.since = earlier(down.since, one.downSince)
+	if down.since < first && first <= one.upSince && !t.fed[k] {
+		return down
 	}
-	return 0
+	return downMetric{}
 }
 
 func (t *targets) noteFed(k key) {

@@ -137,6 +137,9 @@ func (s *Spool) redateFlags(step int64) {
 	if s.state.FlagsSince == s.flagsSince {
 		s.state.FlagsSince += step
 	}
+	if n := len(s.state.DatedFlags); n > 0 && s.state.DatedFlags[n-1].Since == s.flagsSince {
+		s.state.DatedFlags[n-1].Since += step
+	}
 	s.flagsSince += step
 }
 

@@ -239,7 +239,7 @@ func (s *Spool) dateFlags() {
 	if sum == s.state.Flags {
 		s.flagsSince = min(s.flagsSince, s.state.FlagsSince)
 	}
-	matters := s.labels != 0 || s.state.Flags != 0
+	matters := s.labels != 0 || s.state.Flags != 0 || len(s.state.DatedFlags) > 0
 	for _, source := range s.sources {
 		matters = matters || source.applied.site != s.cfg.Site || source.applied.labels != 0
 	}
