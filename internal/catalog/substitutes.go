@@ -104,9 +104,9 @@ func takenIn(list []Correction, name string) (spans []model.Span) {
 	return model.Union(spans, math.MaxInt)
 }
 
-// isAtTakeIn tells whether a part of a source begins within or just after time that is taken in, so that it cannot see what was held.
+// isAtTakeIn tells whether a source, or a part of one, begins within or just after time that is taken in, so that it cannot see what was held.
 func (s *Catalog) isAtTakeIn(source *Source) bool {
-	return source.isPart && slices.ContainsFunc(s.Corrections(source.Machine.Name), func(c Correction) bool {
+	return slices.ContainsFunc(s.Uncounted().Corrections(source.Machine.Name), func(c Correction) bool {
 		return c.Kind == wire.TakenIn && c.From <= source.Start && source.Start <= c.To
 	})
 }
