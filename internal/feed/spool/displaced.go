@@ -103,6 +103,12 @@ func timeOf(m *client.Machine) model.Span {
 	return model.Span{From: *cmp.Or(m.Since, new(int64)), To: *cmp.Or(m.End, new(int64(model.Forever)))}
 }
 
+// beginsIn tells whether a term begins in the time of another, or with it. That may be empty; see [declarer.replacesLatest].
+func beginsIn(m, other *client.Machine) bool {
+	from := timeOf(m).From
+	return timeOf(other).Contains(from) || timeOf(other).From == from
+}
+
 // asAdmitted returns some terms as they are once the readings that wait between them have been admitted.
 func asAdmitted(terms []client.Machine) []client.Machine {
 	terms = slices.Clone(terms)
@@ -130,10 +136,7 @@ func (d *declarer) overtaken(was, listed []client.Machine) (parts []client.Machi
 	}
 	was, listed = asAdmitted(was), asAdmitted(listed)
 	among := func(terms []client.Machine, m *client.Machine) bool {
-		from := timeOf(m).From
-		return slices.ContainsFunc(terms, func(other client.Machine) bool {
-			return timeOf(&other).From <= from && from < timeOf(&other).To && fits(m, &other)
-		})
+		return slices.ContainsFunc(terms, func(other client.Machine) bool { return beginsIn(m, &other) && fits(m, &other) })
 	}
 	for i := range was {
 		if was[i].Since == nil {

@@ -86,7 +86,7 @@ func (d *declarer) lostOf(machine string) (l loss) {
 		case c.Kind == wire.Voided:
 			d.doubtVoided(&l, c, was, listed)
 		case isAnew:
-		case lost.Now != nil && lost.Now.Term == lost.Was.Term && timeOf(lost.Was).Contains(timeOf(lost.Now).From) && fits(lost.Was, lost.Now):
+		case lost.Now != nil && lost.Now.Term == lost.Was.Term && beginsIn(lost.Now, lost.Was) && fits(lost.Was, lost.Now):
 			d.addAmendment(l, &lost, beforeSetback || len(l.terms) > 0)
 		}
 	}
