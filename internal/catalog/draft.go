@@ -250,6 +250,9 @@ func (d *Draft) Change() *Change {
 	c := d.base.Next()
 	c.Waiting, c.Spools = d.waiting, d.spools
 	if d.leavesMachines() {
+		if d.changesRefused() {
+			c.Version++
+		}
 		return c
 	}
 	c.Version++

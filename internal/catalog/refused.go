@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"net/http"
+	"reflect"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/wire"
@@ -54,6 +55,15 @@ func withRefused(all []wire.Refused, in *wire.Refused) []wire.Refused {
 	}
 	at, _ := slices.BinarySearchFunc(all, r, compareRefused)
 	return slices.Insert(all, at, r)
+}
+
+func sameRefused(some, others []wire.Refused) bool {
+	return slices.EqualFunc(some, others, func(a, b wire.Refused) bool { return reflect.DeepEqual(a, b) })
+}
+
+// changesRefused tells whether the draft changes which tails answers have for refusals. Version 0 has no site that could get one.
+func (d *Draft) changesRefused() bool {
+	return d.waiting != nil && d.base.Version > 0 && !sameRefused(d.waiting.Refused, d.base.Refused())
 }
 
 func checkRefused(r *wire.Refused, sites []string) error {

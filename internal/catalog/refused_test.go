@@ -48,3 +48,20 @@ func TestWhatIsRefusedStandsUntilItsProducerOrAnAdministratorEndsIt(t *testing.T
 		t.Errorf("got %v, %v", s.Refused(), err)
 	}
 }
+
+func TestARefusalRaisesTheVersion(t *testing.T) {
+	s, err := declared(withFeatures(wire.RefusedFeatures), wire.Declaration{Machines: []wire.Machine{
+		{Name: "n1", Site: "ayr", Streams: map[string]wire.Stream{"jobs": {Period: wire.Minute}}},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	refused, ended := wire.Refused{Site: "ayr", By: "a", Metrics: []string{"jobs"}, From: max(s.Horizon, 0) + 100}, wire.Refused{Site: "ayr", By: "a"}
+	first := s.Version
+	for i, r := range []wire.Refused{refused, refused, ended, ended} {
+		s, err = declared(s, wire.Declaration{Machines: []wire.Machine{}, Refused: &r})
+		if want := first + 1 + uint64(i/2); err != nil || s.Version != want {
+			t.Fatalf("after word %d, got version %d and %v, want %d", i, s.Version, err, want)
+		}
+	}
+}
