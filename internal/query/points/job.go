@@ -105,7 +105,8 @@ func chains(sources []catalog.Source, metricName func(uint32) string) [][]int {
 	}
 	for _, k := range found {
 		slices.SortStableFunc(all[k], func(a, b int) int {
-			return cmp.Or(cmp.Compare(sources[a].Start, sources[b].Start), cmp.Compare(sources[a].End, sources[b].End))
+			return cmp.Or(cmp.Compare(sources[a].Start, sources[b].Start), cmp.Compare(sources[a].End, sources[b].End),
+				cmp.Compare(metricName(sources[a].Metric), metricName(sources[b].Metric)))
 		})
 	}
 	return all

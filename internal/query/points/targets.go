@@ -239,9 +239,10 @@ func (w *Worker) isTail(source int) bool {
 }
 
 // givesWay tells whether an uncounted tail, or a substitute, must leave a chain to another source, since no two of a chain may overlap.
+// Between two tails the names decide, since a restore gives metrics other ids.
 func (w *Worker) givesWay(tail, other int) bool {
 	a, b := &w.Sources[tail], &w.Sources[other]
-	return max(a.Start, b.Start) < min(a.End, b.End) && (other < tail || !w.isTail(other))
+	return max(a.Start, b.Start) < min(a.End, b.End) && (w.MetricName(b.Metric) < w.MetricName(a.Metric) || !w.isTail(other))
 }
 
 // termFor returns term k, ready for a metric of a source.
