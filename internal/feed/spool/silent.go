@@ -206,6 +206,29 @@ func endSilentTails(wanted entries, term *client.Machine, end int64) {
 	}
 }
 
+// heardAfter returns the end of all that a source has said, if some of that is about the slots from a time on. Or zero.
+func (s *Source) heardAfter(t int64) int64 {
+	if reach := s.reach(); !s.isAside() && s.Tick(reach-1) >= t {
+		return reach
+	}
+	return 0
+}
+
+// noteHeard has the tails ended of the machines of which a transaction has news.
+func (tx *Tx) noteHeard() {
+	s := tx.spool
+	if len(s.silentSince) == 0 {
+		return
+	}
+	for source := range tx.before {
+		from, isSilent := s.silentSince[source.Machine]
+		if isSilent && source.heardAfter(from) != 0 {
+			delete(s.silentSince, source.Machine)
+			s.redeclare(source)
+		}
+	}
+}
+
 // endSilences ends the tails of the copies' machines that are heard again. That must come before any new term, which would fix their ends.
 func (d *declarer) endSilences(ctx context.Context) error {
 	wanted := entries{}
@@ -221,15 +244,22 @@ func (d *declarer) endSilences(ctx context.Context) error {
 		}
 		d.mu.Lock()
 		family := d.families(func(name string) bool { return name == machine })[machine]
+		var heardTo int64
+		for i := range family {
+			heardTo = max(heardTo, family[i].heardAfter(from))
+		}
+		if heardTo == 0 {
+			d.silentSince[machine] = from
+		}
 		d.mu.Unlock()
-		if !slices.ContainsFunc(family, func(s Source) bool { return s.Next-int64(s.Period) >= from || !s.touched.IsZero() }) {
+		if heardTo == 0 { // its backlog may be on the way
 			continue
 		}
 		end, err := d.silenceEnd(ctx, family, from)
 		if err != nil {
 			return err
 		}
-		endSilentTails(wanted, &latest, min(end, d.now))
+		endSilentTails(wanted, &latest, min(end, heardTo, d.now))
 	}
 	if len(wanted) == 0 {
 		return nil

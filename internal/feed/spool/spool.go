@@ -97,6 +97,8 @@ type Spool struct {
 	selected map[string][]client.Rule
 	// lastHeard has the time of the last reading of each machine that has had none under all of those, by the caller's name.
 	lastHeard map[string]int64
+	// silentSince has where the open tails of silent machines begin, by the archive's name.
+	silentSince map[string]int64
 	// streamsSince has the earliest start of each plain metric, as of [Spool.Select].
 	streamsSince map[string]int64
 	// renamed holds the archive's name for each machine whose own was in use.
@@ -239,6 +241,7 @@ func Open(cfg Config) (*Spool, error) {
 		unsavedListings: map[recordlog.Key][]byte{},
 		refusedSpares:   map[string]time.Time{},
 		substitutes:     map[*Source]bool{},
+		silentSince:     map[string]int64{},
 		lists:           map[uint64]*listUse{},
 		lostTerms:       map[string][]client.Machine{},
 		displaced:       map[string][]*displacement{},

@@ -94,6 +94,7 @@ func (s *Spool) update(take func(*Tx)) (err error) {
 	}
 	tx.noteSightings()
 	tx.noteEndedSilences()
+	tx.noteHeard()
 	tx.noteSpells()
 	tx.crossChanges()
 	for source := range tx.before {

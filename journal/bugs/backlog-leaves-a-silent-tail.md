@@ -1,0 +1,12 @@
+# A backlog left a silent machine's tail standing
+
+**Found by** seeds 9100770, 9200658 and 9200746 of the seeded world.
+
+**Showed as** a hole of a minute or more beside readings that had all come. A relay got a new metric while its sender was stalled, or its spool was full.
+
+**Cause.** [The tail of a silent machine](silent-target-keeps-old-selectors.md) ends at the machine's next reading. But the spool ended it as soon as the relay had touched any of the machine's sources, and at the present if it found no reading.
+A relay touches them before it has a reading, and an end never moves back.
+
+**Fix.** The tail stays open until a source has said something about its time, and ends no later than that. The transaction that brings such news has it ended.
+
+**Test.** The list of this name.
