@@ -1,11 +1,11 @@
-# Added sum waits at a new label
+# An added sum waited at a new label
 
-**Found by** the seeded world, with seed 932199. It fails at a3e1e79a too.
+**Found by** seeds 930598 and 9200794 of the seeded world.
 
-**Showed as.** A target's labels change within about half a minute after a sum was added. One sum waits for `--whole-before`.
+**Showed as** one sum that waited for `--whole-before`, if a target's labels changed within about half a minute after the sum was added.
 
-**Cause.** The series under the new labels pass for parts that the relay may have ignored before it had the sum.
+**Cause.** The relay before the restart may have ignored a whole scrape of some target. So a series that begins just after one of the first sums objects to it, unless its target is in that sum. Under new labels, the target seemed to be another.
 
-**Fix.** None has been tried.
+**Fix.** A series does not object if it begins only as a target of its exporter ends, whose count has shown that scrape to be whole. The first sums of a new spool already had that rule.
 
-**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail.
+**Test.** The list of this name.

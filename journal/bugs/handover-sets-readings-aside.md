@@ -23,5 +23,5 @@ The test now restores too. It also retracted the slot of a relay's first reading
 - if the metric changes hands twice before the archive hears of it, or the machine gets another term meanwhile;
 - if two targets of the machine allow the metric, or a relay asks for the term before its stream has a reading.
 
-The lists `two-handovers-set-readings-aside` and `handover-outruns-the-first-reading` are expected to fail.
+The lists `two-handovers-set-readings-aside` and `handover-outruns-the-first-reading` showed it. The second was [mended later](restart-in-a-scrape-drops-a-handed-over-sample.md).
 So are `twins-outrun-a-handover`, from seeds 940620 and 940680, and `stalled-stream-comes-after-its-series`. No fix has been tried for those two.

@@ -6,6 +6,7 @@
 
 **Cause.** The spool moves only a machine whose listing it has seen.
 
-**Fix.** None has been tried.
+**Fix** (`hasDeclared`). It also moves one that it has declared itself: the machine has a single open term at the spool's former site, and its feeder has run on this agent's hardware. A relay has noted before its request that the stream was not listed.
+A site that was only mistyped leaves neither trace on another machine of that name.
 
-**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail.
+**Test.** The list of this name, and `relay-moves-before-its-first-reply.list`. Seeds 9100011 and 9200443 met it again.

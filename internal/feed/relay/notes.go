@@ -235,6 +235,7 @@ func (r *Relay) loadNotes(hasSources bool) error {
 	if summed == nil {
 		summed = &note{summing: r.summingOf(books)}
 	}
+	hasOtherSelectors := r.selectorsChanged
 	sumsChanged := r.resumeSums(summed.summing, now*one(used))
 	err = r.resumeGatherings(gathered, now)
 	if used {
@@ -243,6 +244,9 @@ func (r *Relay) loadNotes(hasSources bool) error {
 	if err == nil && (sumsChanged || summed.kind == 0 && len(r.sums) > 0) {
 		r.selectorsChanged = true
 		_ = (&request{Relay: r}).store() // a spool that is full stores it with the next transaction
+	}
+	if err == nil && hasOtherSelectors {
+		err = r.resendHandedOver(gathered[parcelNote])
 	}
 	return err
 }

@@ -109,7 +109,7 @@ func (j *judge) objectionOfReselection(s *addition) *obstacle {
 			}
 			first := w.history[0].first
 			follows := first > s.time+j.together() && first <= s.time+cadence.Hold(j.interval)+j.settling()
-			if follows && !seen[exporter{w.instance, j.targetOf(w, w.sender, first)}] {
+			if follows && !seen[exporter{w.instance, j.targetOf(w, w.sender, first)}] && !j.followsCounted(w, s) {
 				return &obstacle{kind: reselected, series: w}
 			}
 		}

@@ -61,7 +61,7 @@ func (d *declarer) listOwn(ctx context.Context) (err error) {
 		for _, name := range names {
 			terms := found[name]
 			fed := continues(terms, remembered[name]) || slices.ContainsFunc(families[name], func(s Source) bool {
-				return s.began(terms) || s.term != 0 &&
+				return s.began(terms) || d.hasDeclared(&s, terms) || s.term != 0 &&
 					slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site || *m.Start == s.recalled.born })
 			})
 			delete(d.known, name)
@@ -79,20 +79,37 @@ func (s *Source) began(terms []client.Machine) bool {
 	return s.siteUnknown && len(lives) > 0 && lives[0].Start != nil && s.Tick(*lives[0].Start) == s.first
 }
 
-// learnSites gives the sources of format 1 the site at which their machine was found, so that it can move from there.
+// hasDeclared tells whether the only term of a machine at a source's former site comes of a declaration whose reply the spool has not seen.
+// A relay notes that a stream is not listed before it declares that, and an agent names itself as the feeder.
+func (d *declarer) hasDeclared(source *Source, terms []client.Machine) bool {
+	if source.term != 0 || source.site == d.cfg.Site || len(terms) != 1 || terms[0].Site != source.site || terms[0].End != nil ||
+		len(livesOf(terms, source.Metric)) == 0 {
+		return false
+	}
+	if d.cfg.OwnMachine {
+		return d.ranHere(terms[0].Feeder)
+	}
+	return source.startIsGuess && terms[0].Feeder == relayFeeder
+}
+
+// learnSites gives the sources of format 1, and those that have missed their first listing, the site at which their machine was found,
+// so that it can move from there.
 func (d *declarer) learnSites() {
 	found := map[string]string{}
+	isUnaware := func(source *Source) bool { return source.siteUnknown || d.hasDeclared(source, d.known[source.Machine]) }
+	d.mu.Lock()
 	for i := range d.copies {
 		source := &d.copies[i]
-		if terms := d.known[source.Machine]; source.siteUnknown && len(terms) > 0 && terms[0].Site != d.cfg.Site {
+		if terms := d.known[source.Machine]; isUnaware(source) && len(terms) > 0 && terms[0].Site != d.cfg.Site {
 			found[source.Machine] = terms[0].Site
 		}
 	}
+	d.mu.Unlock()
 	if len(found) == 0 {
 		return
 	}
 	learn := func(source *Source) {
-		if site := found[source.Machine]; site != "" && source.siteUnknown {
+		if site := found[source.Machine]; site != "" && isUnaware(source) {
 			source.site, source.applied.site, source.term, source.siteUnknown = site, site, 1, false
 			source.first, source.wantsTerm = 0, d.runsNow(source)
 		}

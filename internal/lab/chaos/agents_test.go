@@ -119,6 +119,7 @@ func (f *federation) start(p *feeder) {
 	}
 	for _, m := range p.machines {
 		m.endExcuse(stopped, now()+step+step/2)
+		m.dateLabels()
 	}
 }
 

@@ -185,12 +185,20 @@ func (f *federation) evaluate(ctx context.Context, node *client.Client, x client
 	return e, nil
 }
 
+var standInName = regexp.MustCompile(`^(\w+)@[a-z]+-\d{13}(-\d+)?$`)
+
+// withOwnName puts a machine's name in the place of its stand-in's. What is certain of the stand-in must be true of the machine.
+// That it has one fails the run later, for the hole that it leaves.
+func withOwnName(of labels.Labels) labels.Labels {
+	return labels.NewBuilder(of).Set("machine", standInName.ReplaceAllString(of.Get("machine"), "$1")).Labels()
+}
+
 func pointsOf(e *client.Evaluation) points {
 	all := points{}
 	for _, s := range e.Series {
 		for i, t := range e.Times {
 			if s.Presence[i] != wire.PresenceAbsent {
-				all[t] = append(all[t], point{labels.FromMap(s.Labels), s.Lower[i], s.Upper[i], s.Presence[i] == wire.PresenceCertain})
+				all[t] = append(all[t], point{withOwnName(labels.FromMap(s.Labels)), s.Lower[i], s.Upper[i], s.Presence[i] == wire.PresenceCertain})
 			}
 		}
 	}
@@ -226,7 +234,7 @@ func rulings(ctx context.Context, node *client.Client, address string, x client.
 			own.Set(string(name), string(value))
 		}
 		for _, sample := range series.Values {
-			p := point{own.Labels(), math.Inf(-1), math.Inf(1), address == "/certain"}
+			p := point{withOwnName(own.Labels()), math.Inf(-1), math.Inf(1), address == "/certain"}
 			switch address + thresholdOf(x.Expr) {
 			case "/certain>", "/possible<":
 				p.lower = float64(sample.Value)

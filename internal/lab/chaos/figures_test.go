@@ -96,7 +96,8 @@ func newGroup(q client.Query, strands []strand) group {
 			}
 		}
 		for t := max(q.From, s.start()); t < g.start.To; t += step {
-			if _, must := s.isLabelled(t); must && s.isClear(stepOf(t)) && (s.while == nil || s.voidAt(t) == nil) {
+			hasBegun := s.voidAt(t) == nil || s.while == nil && s.voidAt(s.start()) == nil // one that starts in a void begins at its end
+			if _, must := s.isLabelled(t); must && s.isClear(stepOf(t)) && hasBegun {
 				g.start.To = t
 			}
 		}

@@ -301,9 +301,16 @@ func (f *federation) redeclare(h *history, what string) {
 	switch what {
 	case "limits":
 		for _, l := range lanes {
-			*l.stream.Min -= client.Float(f.random.IntN(2) * 16)
+			lower, higher := f.random.IntN(2)*16, 0
 			if l.stream.Max != nil {
-				*l.stream.Max += client.Float(f.random.IntN(2) * 100)
+				higher = f.random.IntN(2) * 100
+			}
+			if l.life.To <= f.horizon() { // it is not declared again
+				continue
+			}
+			*l.stream.Min -= client.Float(lower)
+			if l.stream.Max != nil {
+				*l.stream.Max += client.Float(higher)
 			}
 		}
 	case "holds":

@@ -16,6 +16,8 @@ type labelling struct {
 	heard bool
 	// optional is set if it may never take effect, as when all who knew of it are lost.
 	optional bool
+	// awaitsStart is set while no program has run with it.
+	awaitsStart bool
 }
 
 // relabel notes a change that is made now. The first value of a name stands from the start.
@@ -71,7 +73,16 @@ func (f *federation) forgetLabels(p *feeder, m *machine, isNew bool) {
 	}
 	for name, value := range p.labelsOf(m) {
 		l := m.relabel(name, value)
-		l.From, l.optional = p.awaited(), !isNew || value == ""
+		l.From, l.optional, l.awaitsStart = p.awaited(), !isNew || value == "", true
+	}
+}
+
+// dateLabels is for a start. The flags that a new spool names take effect no sooner than that.
+func (m *machine) dateLabels() {
+	for _, l := range m.labellings {
+		if l.awaitsStart {
+			l.To, l.awaitsStart = now()+2*step, false
+		}
 	}
 }
 

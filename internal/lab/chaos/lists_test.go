@@ -29,6 +29,7 @@ var (
 	worlds     = flag.Uint64("worlds", 4, "how many seeds of the whole system to run")
 	schedule   = flag.Uint64("schedule", 1, "the seed for the order of goroutines, under .ci/repeatable")
 	playFile   = flag.String("play", "", "a file with a list of actions to play, which prints the whole log")
+	shrinkLike = flag.String("like", "", "a regular expression that the failure of a shorter list must match too")
 	shrinkFile = flag.String("shrink", "", "a file with a list of actions that fails, to be written shorter to FILE.shrunk")
 )
 
@@ -248,7 +249,7 @@ func firstFailing(t *testing.T, lists []list, promise string) (int, outcome) {
 	}
 	all.Wait()
 	for i, o := range outcomes {
-		if !o.isSound() && (promise == "" || o.promise() == promise) {
+		if !o.isSound() && (promise == "" || o.promise() == promise) && regexp.MustCompile(*shrinkLike).MatchString(o.failures[0]) {
 			return i, o
 		}
 	}

@@ -57,9 +57,13 @@ func (f *federation) operate(args ...string) string {
 			args = append(args, "--skip-expired")
 			continue
 		}
-		refused := func(m *machine) bool { return strings.Contains(err.Error(), " of "+m.name+": it has pauses") }
+		refused := func(m *machine) bool {
+			return strings.Contains(err.Error(), " of "+m.name+": it has pauses") || strings.Contains(err.Error(), " on "+m.name+": the archive has pauses")
+		}
 		onlyHistories := len(f.histories) > 0 && !slices.ContainsFunc(f.machines, refused)
-		if strings.Contains(err.Error(), "no hold in the backup, but a hold in the archive") && named("--trust-pauses") && onlyHistories {
+		lacksHold := strings.Contains(err.Error(), "no hold in the backup, but a hold in the archive") ||
+			f.keptByAll != 0 && strings.Contains(err.Error(), "which the backup does not know, and no hold") // an older backup had expired days
+		if lacksHold && named("--trust-pauses") && onlyHistories {
 			args = append(args, "--trust-pauses") // a history's pauses are true
 			continue
 		}
@@ -68,6 +72,11 @@ func (f *federation) operate(args ...string) string {
 		}
 		if f.keptByAll != 0 && strings.Contains(err.Error(), "but was shorter before") {
 			return err.Error() // a node's flag has lengthened the retention again, and all that is kept is restored
+		}
+		if found := plannedFor.FindStringSubmatch(err.Error()); found != nil && tries == 0 { // the operator comes back then
+			since, err := time.Parse(time.RFC3339, found[1])
+			f.must(err)
+			time.Sleep(time.Until(since))
 		}
 		if tries == 4 {
 			f.fail(breaks("the operator's "+args[0]+" succeeds", "lacuna %s: %v", strings.Join(args, " "), err))
@@ -261,3 +270,5 @@ func (f *federation) reset(m *machine) {
 		}
 	}
 }
+
+var plannedFor = regexp.MustCompile(`its next term is planned for (\S+), so it cannot end before that`)
