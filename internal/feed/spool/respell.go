@@ -294,19 +294,18 @@ func (d *declarer) placeSpells(ctx context.Context, all []*respelling) error {
 		left = slices.DeleteFunc(left, func(r *respelling) bool { return placed[&r.ask] })
 		return err
 	}
-	goOn := func(*ask, *client.Error) {}
 	for _, isPast := range []bool{false, true} {
 		err := try(isPast, func(r *respelling) bool {
 			if r.entry.Since = &r.from; r.entry.Term == 2 && *d.known[r.entry.Name][0].Start == r.from { // the first term stays empty
 				r.ends = r.from
 			}
 			return (d.followsLatest(r) || d.replacesLatest(r)) && (isPast || r.from > d.now)
-		}, func([]*ask) {}, goOn)
+		}, func([]*ask) {}, d.spellRefused)
 		if err != nil {
 			return err
 		}
 	}
-	err := try(false, d.endsAtSpell, d.holdBack, goOn)
+	err := try(false, d.endsAtSpell, d.holdBack, func(*ask, *client.Error) {})
 	if err == nil {
 		err = try(false, func(r *respelling) bool {
 			r.ends, r.entry.Streams = 0, nil
@@ -331,6 +330,14 @@ func (d *declarer) placeSpells(ctx context.Context, all []*respelling) error {
 		d.concludeSpell(all[i], !slices.Contains(left, all[i]))
 	}
 	return err
+}
+
+// spellRefused takes note of a full quota, which would refuse a stand-in too.
+func (d *declarer) spellRefused(a *ask, refusal *client.Error) {
+	a.awaitsRoom = refusal.Code == client.CodeTooLarge
+	if a.awaitsRoom {
+		d.termRefused(a, refusal)
+	}
 }
 
 // followsLatest tells whether a spell begins in its machine's latest term, and no further ahead than that takes readings.
@@ -404,7 +411,7 @@ func (d *declarer) concludeSpell(r *respelling, hasTerm bool) {
 		d.endSpell(r, false)
 		return
 	}
-	if !hasTerm && r.next == nil {
+	if !hasTerm && (r.next == nil || r.awaitsRoom) {
 		d.postponeSpell(r, retryAfter)
 		return
 	}

@@ -122,6 +122,8 @@ func (tx *Tx) noteSpells() {
 			next.from = source.Tick(source.reach() - 1)
 		case source.isLive() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels || s.hasOlderSpell(source)):
 			next.from = max(tx.before[source].Next, source.Tick(s.flagsSince)) // its next sample may lie in that slot
+		case s.changes[source.local].description == next.description && s.changes[source.local].from < source.Next:
+			next.from = s.changes[source.local].from // its backlog must not take a slot from the term that its machine waits for
 		default:
 			continue
 		}

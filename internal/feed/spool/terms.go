@@ -48,6 +48,8 @@ type ask struct {
 	// at hand has one of the two as resumes, and waits if that is the second; see resume.go.
 	resuming, awaiting, resumes resumptions
 	waits                       bool
+	// awaitsRoom says that it has been refused at a quota.
+	awaitsRoom bool
 }
 
 // beginTerms asks for a term for the machines of those copies that need one, lists them again, and tells whether it has asked.

@@ -219,6 +219,7 @@ func fitsUnseen(unseen map[string]string, label func(string) string) (fixed int,
 	for name, value := range unseen {
 		switch {
 		case name == scrapes.UnseenLabel || value == scrapes.UnseenLabel:
+		case name == "machine" && strings.HasPrefix(value, "refused@"): // it stands for machines that could not be declared
 		case label(name) != value:
 			return 0, false
 		default:
