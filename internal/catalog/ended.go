@@ -90,6 +90,12 @@ func (e Ended) Without(s Selected, kept []uint32) Selected {
 	return s
 }
 
+// MayGoOn tells whether the source may take over from one of an earlier term, without a break. A stream that has an end of its
+// own there can return at that very time.
+func (s *Source) MayGoOn() bool {
+	return s.Carried || s.Resumed != 0 || s.Age > 0 && s.Start == s.Machine.Seam(s.Period)
+}
+
 // HeldInto returns the time in which a reading of an earlier term would still stand at the start of a source, and the
 // earlier terms' sources that lived in it. Known tells that those are all, and that this time is kept.
 func (s *Catalog) HeldInto(source *Source) (span model.Span, earlier []Source, known bool) {

@@ -98,3 +98,17 @@ func TestAResetKeepsTheOutliersThatAReadingAheadMayHide(t *testing.T) {
 		t.Error("one that was declared is lost")
 	}
 }
+
+func TestAStreamThatReturnsAtItsEndMayGoOn(t *testing.T) {
+	stream, seam := wire.Stream{Period: wire.Second, Hold: wire.Minute}, slots(0, 60).To
+	s := declaredInTurn(t, withFeatures(placement.DatedFeatures),
+		wire.Machine{Name: "m", Site: "ayr", Start: new(int64(pastStart)), Streams: map[string]wire.Stream{"a": stream, "b": stream}},
+		wire.Machine{Name: "m", Streams: map[string]wire.Stream{"a": {End: &seam}}},
+		wire.Machine{Name: "m", Term: 2, Since: &seam, Streams: map[string]wire.Stream{"a": stream, "new": stream}})
+	for metric, want := range map[string]bool{"a": true, "b": true, "new": false} {
+		source, _ := s.Machine("m").Source(s.metricIDs[metric])
+		if source.MayGoOn() != want || source.Carried != (metric == "b") {
+			t.Errorf("%s may go on: %v, and has carried over: %v", metric, source.MayGoOn(), source.Carried)
+		}
+	}
+}

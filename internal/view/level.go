@@ -21,7 +21,7 @@ func Level(s *catalog.Source) model.LevelSource {
 
 // Blind tells whether the level of source i, which rests on some slots, may be that of a reading of the term before.
 func (r *Reader) Blind(i int, s *catalog.Source, slots model.Span, declared *inventory.Snapshot) (bool, error) {
-	if !s.Carried && s.Resumed == 0 || s.Age+s.Waiting <= 0 || s.Start <= slots.From || s.Start >= slots.To || s.Reach() == 0 {
+	if !s.MayGoOn() || s.Age+s.Waiting <= 0 || s.Start <= slots.From || s.Start >= slots.To || s.Reach() == 0 {
 		return false, nil
 	}
 	if n, err := r.Count(i, model.Span{From: s.Start, To: s.Start + s.Period}); n > 0 || err != nil {

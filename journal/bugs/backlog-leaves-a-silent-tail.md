@@ -9,4 +9,6 @@ A relay touches them before it has a reading, and an end never moves back.
 
 **Fix.** The tail stays open until a source has said something about its time, and ends no later than that. The transaction that brings such news has it ended.
 
-**Test.** The list of this name.
+**The first fix was short.** A backlog from before the new flags begins a term, which fixed the open tail's end. Such a scrape shows that the flags have reached the machine, so the tail now ends empty before that term.
+
+**Test.** The list of this name, and `earlier-backlog-leaves-a-silent-tail.list`.

@@ -8,7 +8,7 @@
 
 **Fix.** None yet. It needs a term between two others, or a void in place of the retraction.
 
-**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail. So are `labels-refused-twice-get-a-stand-in` and `backlog-with-two-passed-labels-gets-a-stand-in`.
+**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail. So is `backlog-with-two-passed-labels-gets-a-stand-in`. Two changes at a full quota [are mended](labels-wait-for-room.md).
 
 ## An attempt that failed
 

@@ -1,11 +1,13 @@
-# Later backup brings back a refusal
+# A later backup brought back a refusal
 
-**Found by** the seeded world, with seed 931575. It fails at a3e1e79a too.
+**Found by** seeds 8300494 and 9300815 of the seeded world.
 
-**Showed as.** You restore two backups in turn, both made while a producer was refused at a limit. Questions about its site are refused until `lacuna machines vouch --refused-at`, though it has long been declared.
+**Showed as** refused questions about a site whose producer had long been declared, after two backups were restored in turn.
 
-**Cause.** As far as we can tell from the code: the spool withdraws its refusal once after the first restore, and does not notice that the second brings it back.
+**Cause.** A spool ends its refusal again when it notices a setback. A second restore is no setback, and its backup had the refusal too.
 
-**Fix.** None has been tried.
+**Fix.** For an hour after a setback, a spool that has ever been refused repeats every 10 s that it no longer is. That changes nothing in an inventory that knows.
 
-**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail.
+**What stays.** A restore after that hour, or after the producer's next restart, still needs `lacuna machines vouch --refused-at`, which the refusal names.
+
+**Test.** The list of this name.

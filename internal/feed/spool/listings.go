@@ -110,7 +110,7 @@ func (d *declarer) rememberListings(wanted func(machine string) bool) {
 // noteSetback takes note that the archive has gone back, or that another has taken its place.
 func (s *Spool) noteSetback() {
 	s.state.Setbacks, s.state.Refused.Sum = s.state.Setbacks+1, 0
-	s.reviewed, s.mayRefill, s.tellRefusedAt = false, true, time.Time{}
+	s.reviewed, s.mayRefill, s.tellRefusedAt, s.setbackAt = false, true, time.Time{}, time.Now()
 	s.doubtArchive()
 	s.doubtTakeIns()
 	s.dropBorrowed()

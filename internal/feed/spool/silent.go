@@ -247,6 +247,9 @@ func (d *declarer) endSilences(ctx context.Context) error {
 		var heardTo int64
 		for i := range family {
 			heardTo = max(heardTo, family[i].heardAfter(from))
+			if d.mayResume(&family[i]) { // the new flags have reached it with an earlier scrape, and its term would fix the tail's end
+				heardTo = max(heardTo, from)
+			}
 		}
 		if heardTo == 0 {
 			d.silentSince[machine] = from

@@ -76,7 +76,7 @@ func (d description) applyTo(f *flags) {
 func (tx *Tx) noteSpells() {
 	s, now := tx.spool, tx.began.UnixMilli()
 	var begun map[uint64]*spell
-	used := sync.OnceValue(tx.slotsUsed)
+	used, outdated := sync.OnceValue(tx.slotsUsed), sync.OnceValue(s.underOtherFlags)
 	for source, before := range tx.before {
 		s.catchUpOnFlags(source, before.Next, used)
 		n, present := len(source.spells), s.descriptionOf(source)
@@ -127,7 +127,8 @@ func (tx *Tx) noteSpells() {
 		default:
 			continue
 		}
-		if next.from = max(next.from, source.LabelsSince); !isFirst && !s.cfg.OwnMachine {
+		next.from = max(next.from, source.LabelsSince)
+		if !s.cfg.OwnMachine && (!isFirst || outdated()[source.local]) {
 			s.joinChange(source, next, used)
 		}
 		if len(source.spells) == 1 && source.term == 0 && source.spells[0].from >= next.from { // a machine's first term cannot be empty
@@ -135,6 +136,21 @@ func (tx *Tx) noteSpells() {
 		}
 		source.spells, s.unsettled[source] = append(slices.Clip(source.spells), *next), true
 	}
+}
+
+// underOtherFlags returns the machines that were declared under other flags than the present ones, by the caller's name. The first spell of a
+// new source is a change of such a machine.
+func (s *Spool) underOtherFlags() map[string]bool {
+	machines := map[string]bool{}
+	if s.state.Flags == 0 {
+		return machines
+	}
+	for _, source := range s.byName {
+		if source.term != 0 && !source.isAside() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels) {
+			machines[source.local] = true
+		}
+	}
+	return machines
 }
 
 // Expect says that the next readings will have time t, whose slot may have begun already.
@@ -174,6 +190,9 @@ func (s *Spool) joinChange(source *Source, next *spell, used func() map[string]i
 		next.from = c.used
 	}
 	c.from = min(c.from, next.from)
+	if next.from <= c.from+2*source.step().Milliseconds() { // or its reading before that would take a slot from the term
+		next.from = c.from
+	}
 	s.changes[source.local] = c
 }
 

@@ -159,7 +159,9 @@ type Spool struct {
 	newQuestion chan struct{}
 	// tellRefusedAt is when the archive is next told what it has refused; zero if that has changed.
 	tellRefusedAt time.Time
-	awaiting      awaiting
+	// setbackAt is when this process last noted a setback.
+	setbackAt time.Time
+	awaiting  awaiting
 	// state is stored as storedState.
 	state       state
 	storedState []byte

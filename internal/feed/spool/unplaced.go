@@ -169,6 +169,9 @@ func (s *Spool) allUnplaced() (all unplaced, isLive bool) {
 	return all, isLive
 }
 
+// restoresWithin is for how long after a setback a further backup may bring an ended refusal back, which gives no sign.
+const restoresWithin = time.Hour
+
 // tellRefused tells the archive of a change in that, and again if it may have lost it. An administrator's word that the producer is
 // gone holds unless more of those readings come.
 func (s *Spool) tellRefused(ctx context.Context, archive *client.Client) error {
@@ -190,7 +193,7 @@ func (s *Spool) tellRefused(ctx context.Context, archive *client.Client) error {
 		s.state.Refused = toldRefused{Sites: told.Sites, By: told.By}
 		_ = s.commit(nil, nil) // the archive must know even if the spool may forget
 	} else if !isLive {
-		entries = nil
+		entries = slices.DeleteFunc(entries, func(r wire.Refused) bool { return len(r.Metrics) > 0 || time.Since(s.setbackAt) > restoresWithin })
 	}
 	s.mu.Unlock()
 	for _, entry := range entries {

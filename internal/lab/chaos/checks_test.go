@@ -207,7 +207,7 @@ func (f *federation) checkSeries(q client.Query, inventory uint64, series *clien
 func unseenFor(a *client.Answer, s strand) (best *client.Series) {
 	most := -1
 	for i := range a.Series {
-		if n, fits := fitsUnseen(a.Series[i].Labels, s.label); a.Series[i].Unseen && fits && n > most {
+		if n, fits := fitsUnseen(a.Series[i].Labels, s.label); fits && n > most && (a.Series[i].Unseen || isRefused(a.Series[i].Labels["machine"])) {
 			best, most = &a.Series[i], n
 		}
 	}
@@ -219,7 +219,7 @@ func fitsUnseen(unseen map[string]string, label func(string) string) (fixed int,
 	for name, value := range unseen {
 		switch {
 		case name == scrapes.UnseenLabel || value == scrapes.UnseenLabel:
-		case name == "machine" && strings.HasPrefix(value, "refused@"): // it stands for machines that could not be declared
+		case name == "machine" && isRefused(value):
 		case label(name) != value:
 			return 0, false
 		default:

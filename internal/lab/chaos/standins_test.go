@@ -42,8 +42,11 @@ func (f *federation) noteStandIns() {
 
 // isUnnamed tells whether a machine only stands for readings that have no place. It must leave no hole once they all have one.
 func isUnnamed(name string) bool {
-	return strings.HasPrefix(name, "unnamed@") || strings.HasPrefix(name, "refused@")
+	return strings.HasPrefix(name, "unnamed@") || isRefused(name)
 }
+
+// isRefused tells whether a machine stands for those that its site could not declare.
+func isRefused(name string) bool { return strings.HasPrefix(name, "refused@") }
 
 func (f *federation) isRefusedForTwoNames(refusal error) bool {
 	return refusal != nil && slices.ContainsFunc(f.machines, func(m *machine) bool {

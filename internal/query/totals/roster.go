@@ -101,7 +101,7 @@ func (r *Roster) enrol(lane int, s *catalog.Source) {
 	if s.Reach() > 0 || !rules.Plain() {
 		include(&r.intricate, lane)
 	}
-	if s.Reach() > 0 && (s.Carried || s.Resumed != 0) {
+	if s.Reach() > 0 && s.MayGoOn() {
 		include(&r.carried, lane)
 	}
 	own := view.Level(s)
