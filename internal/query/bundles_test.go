@@ -2,33 +2,114 @@ package query
 
 import (
 	"fmt"
+	"os"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Any seventeen days have eight whose counts are added up once.
-func TestReportsOnWeeksFollowAChangeToAnyDay(t *testing.T) {
-	const days, perDay = 18, 48
-	w := newTwoWays(t, 1)
+// A month has several of the bundles in which a book gathers eight days.
+const monthDays, monthPeriod = 34, 20 * minute
+
+// newMonthOn has a slice of two kinds of machine, with a gap on each day. The values of some days need another scale.
+func newMonthOn(t *testing.T, hold int64, disk vfs.FS, dir string) *twoWays {
+	const daySlots = model.Day / monthPeriod
+	w := newTwoWaysOn(t, 1, disk, dir)
 	w.serveAlone()
-	for i := range 4 {
-		name := fmt.Sprint("m", i)
-		w.declare(held(name, "ayr", 30*minute, 1, 0, 9))
-		for day := range int64(days) {
-			w.save(w.run(name, day*perDay+1, day*perDay+20, 3), w.run(name, day*perDay+24+int64(i), (day+1)*perDay, 4))
+	w.nodes[0].Now = func() time.Time { return time.UnixMilli(start + (monthDays+1)*model.Day) }
+	for i := range int64(16) {
+		m := held(fmt.Sprint("m", i), "ayr", monthPeriod, hold, 0, 99)
+		m.Labels = map[string]string{"gpu": fmt.Sprint("g", i%2)}
+		w.declare(m)
+		for day := range int64(monthDays) {
+			w.save(w.run(m.Name, day*daySlots+2+i, (day+1)*daySlots, float64(day+i)+float64(day%5/4)/2))
 		}
 	}
-	question := levelHours(days*24, "avg")
-	w.compare(question)
-	for day := range int64(days) {
-		w.save(w.run("m1", day*perDay+22, day*perDay+22, 5))
-		w.compare(question)
+	w.flushUnsealed()
+	return w
+}
+
+// compareMonth asks about nearly all days, and begins and ends on each side of a bundle's edge in turn.
+func (w *twoWays) compareMonth() {
+	w.t.Helper()
+	for skipped := range int64(8) {
+		r := levelHours((monthDays-2*skipped)*24, pick(w.rng, "avg", "avg", "integral", "last", "max", "min", "p95"))
+		r.From, r.To = r.From+skipped*model.Day, r.To+skipped*model.Day
+		r.From, r.To = r.From+pick(w.rng, 0, 0, model.Hour, 7*minute), r.To-pick(w.rng, 0, 0, model.Hour, 7*minute)
+		r.Step, r.By = pick(w.rng, 0, wire.Day, wire.Day, 7*wire.Day, 19*wire.Hour, 50*wire.Hour+wire.Minute), pick(w.rng, nil, nil, []string{"gpu"})
+		w.compare(r)
 	}
-	w.declare(wire.Machine{Name: "m2", End: new(start + 9*model.Day + model.Hour)})
-	w.compare(question)
-	if derived, _ := w.stats(); derived < days {
-		t.Errorf("only %d days were derived", derived)
+}
+
+func TestLongRangesFollowEveryChangeOfTheirTotals(t *testing.T) {
+	const daySlots = model.Day / monthPeriod
+	on := func(day int64) *int64 { return new(start + day*model.Day + model.Hour) }
+	for _, hold := range []int64{1, 3} {
+		w := newMonthOn(t, hold, memfs.New(), "/data")
+		newcomer := held("new", "ayr", monthPeriod, hold, 0, 9)
+		newcomer.Start = on(12)
+		for _, change := range []func(){
+			func() {},
+			func() { w.save(w.run("m3", 17*daySlots+2, 17*daySlots+2, 50)) },
+			func() { w.flushUnsealed(); w.settle() },
+			func() { w.save(w.run("m4", 15*daySlots+3, 15*daySlots+3, 0.125)) },
+			func() { w.declare(newcomer) },
+			func() { w.declare(wire.Machine{Name: "m5", End: on(21)}) },
+			func() { // one reading is missing in two slots
+				gap := w.run("new", 1, 1, 3)
+				gap.Epoch, gap.Seq, gap.Time = *newcomer.Start, 1, *newcomer.Start
+				w.save(gap)
+				gap.Seq, gap.Time = 3, *on(19)
+				w.save(gap)
+			},
+			func() { w.retract("m2", *on(18), *on(18)+model.Hour) },
+			func() { w.flushUnsealed(); w.settle(); w.restart() },
+			func() { w.save(w.run("m6", 20*daySlots+2, 20*daySlots+2, 1000)) },
+		} {
+			change()
+			for range 2 { // the first makes the bundles
+				w.compareMonth()
+			}
+		}
+	}
+}
+
+// Only the file in the middle is damaged, whose records all lie in bundles.
+func TestLongRangesNoticeDamageToTheirTotals(t *testing.T) {
+	for name, showsInItsTime := range map[string]bool{"a write": true, "a silent change": false} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			w, r := newMonthOn(t, 1, vfs.OS, dir), levelHours(monthDays*24, "max")
+			var seconds atomic.Int64
+			w.nodes[0].totals.Elapsed = func() time.Duration { return time.Duration(seconds.Load()) * time.Second }
+			w.settle()
+			for range 3 {
+				w.compare(r)
+			}
+			path := storedFiles(t, vfs.OS, dir)[1]
+			before, err := os.Stat(path)
+			must(t, err)
+			content, err := os.ReadFile(path)
+			must(t, err)
+			for at := range len(content) * 3 / 4 {
+				content[at] ^= 1
+			}
+			overwrite(t, path, content)
+			if !showsInItsTime {
+				must(t, os.Chtimes(path, before.ModTime(), before.ModTime()))
+				seconds.Add(21)
+			}
+			derived, _ := w.stats()
+			w.compare(r)
+			again, _ := w.stats()
+			if again-derived != 16 {
+				t.Errorf("%d days were derived again", again-derived)
+			}
+		})
 	}
 }

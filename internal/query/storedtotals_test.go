@@ -160,13 +160,96 @@ func TestStoredTotalsOfOtherValuesAreNotBelieved(t *testing.T) {
 				w.settle()
 			}
 		}
-		for _, path := range storedFiles(t, disks[0], "/data") {
-			content, err := vfs.ReadFile(disks[0], path)
-			must(t, err)
-			must(t, vfs.WriteFile(disks[1], path, content))
-		}
+		copyStored(t, disks[0], disks[1])
 		w.expectStored(1)
 	}
+}
+
+func copyStored(t *testing.T, from, to vfs.FS) {
+	for _, path := range storedFiles(t, from, "/data") {
+		content, err := vfs.ReadFile(from, path)
+		must(t, err)
+		must(t, vfs.WriteFile(to, path, content))
+	}
+}
+
+// The two histories have the same facts, and differ in one thing that is declared of one source. The other sources keep the slice's
+// pace and longest hold the same.
+func TestStoredTotalsOfOtherDeclarationsAreNotBelieved(t *testing.T) {
+	earlier := start - model.Hour
+	for name, test := range map[string]struct {
+		streams [2][]wire.Stream
+		derived int64
+	}{
+		"nothing":      {[2][]wire.Stream{{{Hold: 3 * wire.Minute}}, {{Hold: 3 * wire.Minute}}}, 0},
+		"the hold":     {[2][]wire.Stream{{{Hold: 3 * wire.Minute}}, {{Hold: 4 * wire.Minute}}}, 6},
+		"the interval": {[2][]wire.Stream{{{Hold: wire.Minute}}, {{Hold: wire.Minute, Interval: wire.Minute}}}, 6},
+		"the admitted time": {[2][]wire.Stream{
+			{{Hold: wire.Minute}, {Waiting: &earlier}}, {{Hold: wire.Minute}, {History: &earlier}},
+		}, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disks := [...]*memfs.FS{memfs.New(), memfs.New()}
+			var w *twoWays
+			for i, streams := range test.streams {
+				w = newHoledSliceOn(t, 5, disks[i], "/data")
+				streams[0].Period = wire.Minute
+				for _, s := range streams {
+					w.declare(wire.Machine{Name: "own", Site: "ayr", Start: new(start), Streams: map[string]wire.Stream{"load": s}})
+				}
+				w.save(w.run("own", 20, 3000, 2), w.run("own", 3010, 6*1440, 7))
+				w.flushUnsealed()
+				if i == 0 {
+					w.settle()
+				}
+			}
+			copyStored(t, disks[0], disks[1])
+			w.restart()
+			before, _ := w.stats()
+			r := levelHours(6*24-1, "avg") // so that no hold reaches into it from a seventh day
+			r.From, r.To = r.From+model.Hour, r.To+model.Hour
+			w.compare(r)
+			derived, _ := w.stats()
+			if derived-before != test.derived {
+				t.Errorf("%d days were derived, want %d", derived-before, test.derived)
+			}
+		})
+	}
+}
+
+// The earlier term has another period, so it is no lane of the records, and its facts are in no proof.
+func TestAStoredRecordIsNotBelievedOnceASourceIsNoLongerBlind(t *testing.T) {
+	w, seam := newHoledSlice(t, 5), start+8010*minute
+	w.declare(held("own", "ayr", 2*minute, 2, 0, 9))
+	w.save(w.run("own", 1, 3000, 2))
+	w.declare(wire.Machine{Name: "own", Term: 2, Since: &seam, Streams: map[string]wire.Stream{"load": {Period: wire.Minute, Hold: 5 * wire.Minute}}})
+	first, _ := w.latest().Terms("own")[0].Source(1)
+	second, _ := w.latest().Terms("own")[1].Source(1)
+	w.save(model.Fact{Source: second.ID, Kind: model.Mark, Period: minute, Epoch: seam, Time: seam + model.Hour})
+	w.flushUnsealed()
+	w.settle()
+	w.expectStored(0)
+	w.restart()
+	w.save(model.Fact{Source: first.ID, Kind: model.Mark, Period: 2 * minute, Epoch: start, Seq: 3000, Time: seam})
+	w.expectStored(1)
+}
+
+// No question has read the damaged record when its file is written again for another day's sake.
+func TestADamagedRecordDoesNotKeepItsFileFromBeingWrittenAgain(t *testing.T) {
+	disk := memfs.New()
+	w := newHoledSliceOn(t, 1, disk, "/data")
+	w.settle()
+	for _, path := range storedFiles(t, disk, "/data") {
+		content, err := vfs.ReadFile(disk, path)
+		must(t, err)
+		content[100] ^= 1 // in the hours of the first record
+		must(t, vfs.WriteFile(disk, path, content))
+	}
+	w.reopenStored()
+	w.save(w.run("m1", 8001, 8001, 6))
+	w.flushUnsealed()
+	w.settle()
+	w.expectStored(0)
 }
 
 func TestDamagedTotalsAreDerivedAndStoredAgain(t *testing.T) {

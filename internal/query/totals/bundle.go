@@ -54,7 +54,7 @@ func (r *record) outline() outline {
 	return outline{extent{r.scale, max(r.size+2*r.depth, 1), int64(len(r.laneOf))}, r.sparse, r.blind}
 }
 
-// outline returns that of all the days that a state reaches.
+// outline returns the outline of all the days that a state reaches.
 func (st *state) outline() (all outline) {
 	for day := 0; day < len(st.reached); day++ {
 		if st.bundles[day] != nil {
