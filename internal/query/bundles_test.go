@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,12 +61,10 @@ func TestLongRangesFollowEveryChangeOfTheirTotals(t *testing.T) {
 			func() { w.save(w.run("m4", 15*daySlots+3, 15*daySlots+3, 0.125)) },
 			func() { w.declare(newcomer) },
 			func() { w.declare(wire.Machine{Name: "m5", End: on(21)}) },
-			func() { // one reading is missing in two slots
-				gap := w.run("new", 1, 1, 3)
-				gap.Epoch, gap.Seq, gap.Time = *newcomer.Start, 1, *newcomer.Start
-				w.save(gap)
-				gap.Seq, gap.Time = 3, *on(19)
-				w.save(gap)
+			func() { // a gap of five days hides one reading
+				before, after := w.run("new", 1, 2*daySlots, 3), w.run("new", 2*daySlots+2, 3*daySlots, 4)
+				before.Epoch, before.Time, after.Epoch, after.Time = *newcomer.Start, *newcomer.Start, *newcomer.Start, *on(19)
+				w.save(before, after)
 			},
 			func() { w.retract("m2", *on(18), *on(18)+model.Hour) },
 			func() { w.flushUnsealed(); w.settle(); w.restart() },
@@ -111,5 +110,35 @@ func TestLongRangesNoticeDamageToTheirTotals(t *testing.T) {
 				t.Errorf("%d days were derived again", again-derived)
 			}
 		})
+	}
+}
+
+// The range begins on the first day of a bundle. Its edges lie on hours, so only its first and last days have their slots read.
+func TestALongRangeChecksTheSlotsOfItsFirstDay(t *testing.T) {
+	disk := memfs.New()
+	w, r := newMonthOn(t, 1, disk, "/data"), levelHours(monthDays*24, "avg")
+	r.From, r.Step = model.Ceil(start+model.Day, 16*model.Day)+model.Hour, wire.Day
+	w.settle()
+	path := storedFiles(t, disk, "/data")[1]
+	sound, err := vfs.ReadFile(disk, path)
+	must(t, err)
+	const stride = 512
+	for at := 0; at+stride < len(sound); at += stride {
+		content := slices.Clone(sound)
+		clear(content[at : at+stride])
+		must(t, vfs.WriteFile(disk, path, content))
+		w.reopenStored()
+		w.compare(r)
+	}
+}
+
+func TestEightDaysOfTheFinestPeriodHaveTooManySlotsForOneCount(t *testing.T) {
+	const slots = monthDays * model.Day / (5 * second)
+	w := newTwoWays(t, 1)
+	w.serveAlone()
+	w.declare(held("a", "ayr", 5*second, 1, 0, 9))
+	w.save(w.run("a", 1, 1, 2), w.run("a", slots, slots, 2))
+	for range 2 {
+		w.compare(levelHours(monthDays*24, "avg"))
 	}
 }

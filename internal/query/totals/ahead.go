@@ -34,15 +34,15 @@ func (s *Sheaf) Prepare(q *Question, before int) {
 }
 
 // eachPart visits the bundles that serve some days, and the records of the other days. Either may be out of date.
-func (r *Roster) eachPart(days model.Span, bundled func(*bundle), single func(midnight int64, _ *record)) {
-	inBundles := r.bundled(days)
+func (r *Roster) eachPart(days model.Span, together func(*bundle), single func(midnight int64, _ *record)) {
+	inBundles := bundled(days)
 	for midnight := days.From; midnight < days.To; midnight += model.Day {
 		var u *bundle
 		if midnight%bundleLength == 0 && inBundles.Contains(midnight) {
 			u = r.book.bundleOf(midnight).Load()
 		}
 		if u != nil {
-			bundled(u)
+			together(u)
 			midnight += bundleLength - model.Day
 			continue
 		}

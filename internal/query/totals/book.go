@@ -161,7 +161,7 @@ type state struct {
 	// reached has the days of a question, after the day before if a hold reaches into that, and records has only the first.
 	// A record is nil if none of the lanes is alive in its day.
 	reached, records []*record
-	// bundles has, for each day that is reached, the bundle that begins with it and lies inside the question's range, or nil.
+	// bundles has, for each day that is reached, the bundle that begins with it, or nil.
 	bundles []*bundle
 	broken  Lanes
 	version uint64
@@ -275,7 +275,7 @@ func (b *book) noteFilled(days model.Span) {
 func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking int) {
 	b.roster.prefetchRecords(days)
 	st.reached, st.bundles = st.reached[:0], zeroed(st.bundles, int(days.Length()/model.Day))
-	inBundles := b.roster.bundled(days)
+	inBundles := bundled(days)
 	var alive Lanes
 	for midnight, until := days.From, days.From; midnight < days.To; midnight += model.Day {
 		if midnight >= until {

@@ -128,11 +128,10 @@ func (b *book) bundleOf(midnight int64) *atomic.Pointer[bundle] {
 	return &b.bundles[uint64(midnight)/bundleLength%uint64(len(b.bundles))]
 }
 
-// bundled returns the days that bundles serve, of those that a question reaches. Its range covers each of them wholly, and
-// begins and ends in others.
-func (r *Roster) bundled(days model.Span) model.Span {
-	first := days.From + model.Day + model.Ceil(r.reach, model.Day)
-	return model.Span{From: model.Ceil(first, bundleLength), To: model.Floor(days.To-model.Day, bundleLength)}
+// bundled returns the days that bundles may serve, of those that a question reaches. The last day is left out, since the range may
+// end in it, and writes keep replacing its record.
+func bundled(days model.Span) model.Span {
+	return model.Span{From: model.Ceil(days.From, bundleLength), To: model.Floor(days.To-model.Day, bundleLength)}
 }
 
 // useBundle returns the bundle of some lanes that begins at a midnight, or nil if its records are lacking or lie in two files.

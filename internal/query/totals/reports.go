@@ -52,6 +52,7 @@ func (c *counter) count(p pace, lanes Lanes, st *state, span model.Span) {
 		if r == nil {
 			continue
 		}
+		// A bundle that follows a record lies wholly in the range.
 		if bundles[i] != nil && c.of != nil && c.of.lanes == bundles[i].lanes && bundles[i].summed(p).counts != nil {
 			vector.AddCounts(c.byRank, bundles[i].summed(p).counts)
 			c.slots, i = c.slots+bundleDays*daySlots, i+bundleDays-1

@@ -202,7 +202,7 @@ func (c *checker) checkState(st *state, q *Question, p pace, now int64) bool {
 		for day := 0; day < len(st.reached); day++ {
 			u := st.bundles[day]
 			switch {
-			case u != nil && (kind == slotsBlock && edges != nil && !edges.hasInner || u.isTrusted(kind, now)):
+			case u != nil && (kind == slotsBlock && edges != nil && !edges.hasInner && day > first || u.isTrusted(kind, now)):
 				sound = (u.shelf == nil || u.shelf.unchangedSince(tick)) && sound
 				day += bundleDays - 1
 			case kind == figuresBlock || edges == nil || day == first || day == len(st.reached)-1 || day > first && edges.hasInnerIn(day-first):
