@@ -27,7 +27,7 @@ type root struct {
 	Sites        sitesCmd        `cmd:"" group:"Ask:" help:"Show when each site was last heard, with its backlog, refusals and versions."`
 
 	Agent  agentCmd  `cmd:"" group:"Collect:" help:"Publish this machine's readings, through a spool on disk."`
-	Relay  relayCmd  `cmd:"" group:"Collect:" help:"Scrape a site's exporters or take its Prometheus remote write, and pass that on."`
+	Relay  relayCmd  `cmd:"" group:"Collect:" help:"Scrape a site's exporters or take its remote write or OTLP, and pass that on."`
 	Import importCmd `cmd:"" group:"Collect:" help:"Load history from CSV files."`
 	Copy   copyCmd   `cmd:"" group:"Collect:" help:"Copy history from a Prometheus or a VictoriaMetrics, under the relay's names."`
 

@@ -98,11 +98,9 @@ func unpack(w http.ResponseWriter, req *http.Request) (body []byte, came packet,
 			errors.New("send remote write 1.0 or 2.0, with Content-Type: application/x-protobuf and Content-Encoding: snappy")
 	}
 	tooLarge := fmt.Errorf("the request is over %d MiB: lower max_samples_per_send", maxBody>>20)
-	packed, err := io.ReadAll(steady{http.MaxBytesReader(w, req.Body, maxBody), w, time.Now().Add(uploadLimit)})
-	if limit := (*http.MaxBytesError)(nil); errors.As(err, &limit) {
-		return nil, came, http.StatusRequestEntityTooLarge, tooLarge
-	} else if err != nil {
-		return nil, came, http.StatusServiceUnavailable, fmt.Errorf("reading the request: %w", err)
+	packed, status, err := readBody(w, req, maxBody, tooLarge)
+	if err != nil {
+		return nil, came, status, err
 	}
 	if size, err := snappy.DecodedLen(packed); err == nil && size > maxBody {
 		return nil, came, http.StatusRequestEntityTooLarge, tooLarge
@@ -111,6 +109,17 @@ func unpack(w http.ResponseWriter, req *http.Request) (body []byte, came packet,
 		return nil, came, http.StatusBadRequest, fmt.Errorf("the body is not in Snappy's block format: %w", err)
 	}
 	return body, packet{params["proto"], string(packed)}, 0, nil
+}
+
+// readBody reads a body of at most some bytes.
+func readBody(w http.ResponseWriter, req *http.Request, most int64, tooLarge error) (body []byte, status int, err error) {
+	body, err = io.ReadAll(steady{http.MaxBytesReader(w, req.Body, most), w, time.Now().Add(uploadLimit)})
+	if limit := (*http.MaxBytesError)(nil); errors.As(err, &limit) {
+		return nil, http.StatusRequestEntityTooLarge, tooLarge
+	} else if err != nil {
+		return nil, http.StatusServiceUnavailable, fmt.Errorf("reading the request: %w", err)
+	}
+	return body, 0, nil
 }
 
 const (

@@ -1,4 +1,4 @@
-// Package relay takes Prometheus remote write, and numbers the samples into a spool.
+// Package relay takes Prometheus remote write and OTLP, and numbers the samples into a spool.
 //
 // A request is decoded (decode.go) and sorted by source (series.go). A source then takes one series
 // (choice.go) or the sum of several (sum.go), and numbers its samples in whatever order they come
@@ -14,13 +14,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -255,7 +252,8 @@ func New(cfg Config) *Relay {
 		r.prepareEnrolment(hasSources)
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+WritePath, r.write)
+	mux.HandleFunc("POST "+WritePath, r.inTurn(r.write))
+	mux.HandleFunc("POST "+OTLPPath, r.inTurn(r.export))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	r.Handler = r.guard(mux)
 	return r
@@ -394,78 +392,6 @@ func presents(req *http.Request, secret string) bool {
 	got := sha256.Sum256([]byte(strings.TrimPrefix(req.Header.Get("Authorization"), "Bearer ")))
 	want := sha256.Sum256([]byte(secret))
 	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
-}
-
-func (r *Relay) write(w http.ResponseWriter, req *http.Request) {
-	select {
-	case r.turns <- struct{}{}:
-		defer func() { <-r.turns }()
-	case <-req.Context().Done():
-		// The sender may have closed only its own side, and would take an empty reply for success.
-		http.Error(w, "the request was given up before its turn: send it again", http.StatusServiceUnavailable)
-		return
-	}
-	r.wasAsked.Store(true)
-	w.Header().Set("X-Prometheus-Remote-Write-Version", "0.1.0")
-	for _, what := range []string{"Samples", "Histograms", "Exemplars"} {
-		w.Header().Set(written(what), "0")
-	}
-	if status, err := r.receive(w, req); err != nil {
-		r.warn(strconv.Itoa(status), "a request was refused", "from", req.RemoteAddr, "status", status, "error", err)
-		http.Error(w, err.Error(), status)
-		return
-	}
-	w.WriteHeader(http.StatusNoContent)
-}
-
-// written names the header that counts what a request has had stored. A sender of version 2.0 takes a success without those
-// for a receiver that did not understand it.
-func written(what string) string { return "X-Prometheus-Remote-Write-" + what + "-Written" }
-
-func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, err error) {
-	interval, err := r.intervalOf(req)
-	if err != nil {
-		return http.StatusBadRequest, err
-	}
-	if r.IsOutdated() {
-		return http.StatusServiceUnavailable, errors.New("the relay is starting anew, since its senders' labels have changed: send it again")
-	}
-	sender, _, _ := net.SplitHostPort(req.RemoteAddr)
-	began := r.Now().UnixMilli()
-	body, came, status, err := unpack(w, req)
-	if status == http.StatusServiceUnavailable {
-		r.mu.Lock()
-		r.clock.refuse(sender, 0, began, debt{refused: r.Now().UnixMilli()})
-		r.mu.Unlock()
-	}
-	if err != nil {
-		return status, err
-	}
-	in := &request{Relay: r, now: r.Now().UnixMilli(), interval: int64(interval), sender: sender, program: req.UserAgent(), packet: came}
-	in.carrier = connectionOf(req)
-	if len(r.Senders) == 0 && !forwarders.MatchString(req.UserAgent()) { // their lists say which targets have one sender
-		in.connection = in.carrier
-	}
-	if err := in.read(body, decoders[came.proto]); errors.Is(err, errLongLabels) {
-		return http.StatusRequestEntityTooLarge, err
-	} else if err != nil {
-		return http.StatusBadRequest, fmt.Errorf("the body is not a remote write request: %w", err)
-	}
-	if err := in.awaitEnrolment(req.Context()); err != nil {
-		return http.StatusServiceUnavailable, err
-	}
-	if err := in.store(); err != nil {
-		return http.StatusServiceUnavailable, err // not 429, which senders may give up on
-	}
-	r.watch.warn(r.Log, in.now, in.interval)
-	w.Header().Set(written("Samples"), strconv.Itoa(in.sent.samples-in.unwritten))
-	// Version 2.0 wants an error for any refused sample. In version 1.0 that would say that none was written. Telegraf
-	// sends a batch again for ever after an error, and holds up all that is behind it, so it gets none.
-	usable := in.counts[selectedSeries] > 0 || slices.ContainsFunc(in.deliveries, func(d *delivery) bool { return len(d.samples) > 0 })
-	if err := in.failure(); err != nil && (!usable || isVersion2(req)) && !strings.HasPrefix(req.UserAgent(), "Telegraf") {
-		return http.StatusBadRequest, err
-	}
-	return 0, nil
 }
 
 // store makes the deliveries durable, and reports what became of their samples.

@@ -110,8 +110,10 @@ type request struct {
 	// joined has the instances of which it has shown that.
 	carrier, connection int64
 	joined              []*instance
-	deliveries          []*delivery
-	bySource            map[key]*delivery
+	// mixesSenders says that one job and instance may have series of several senders in this request.
+	mixesSenders bool
+	deliveries   []*delivery
+	bySource     map[key]*delivery
 	// sightings holds what series say of the labels that are passed on, by machine.
 	sightings    map[string][]sighting
 	relabellings map[string]*relabelling

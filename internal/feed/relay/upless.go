@@ -75,6 +75,9 @@ func ownSeries(labels labelSet) scrape.Series {
 // compareWithFirst records the labels in which a series differs from the first of a metric on its connection. Among all metrics,
 // only a label that one of the two lacks counts: an exporter may have its own values for a sender's label.
 func (r *request) compareWithFirst(k originKey, of *instance, metric string, series scrape.Series) {
+	if r.mixesSenders {
+		return
+	}
 	o := r.origin(k)
 	if o.firsts == nil {
 		o.firsts = map[string][]firstSeries{}
