@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -84,6 +85,46 @@ func TestAThousandLateMachinesMakeOneEntry(t *testing.T) {
 	list := s.ListLate(s.SelectMachines(nil), "")
 	if len(list) != 11 || list[10].Machines != 100 || len(s.ListLate(s.SelectMachines(nil), list[10].ID)) != 100 {
 		t.Errorf("the list is %v", list)
+	}
+}
+
+// Second terms lie at another site. A new machine moves the first terms in their slice, and leaves those of the second as they are.
+func TestMachinesCountOnceWhereverTheirTermsLie(t *testing.T) {
+	const machines = SliceSize + 40
+	declare := func(s *Catalog, first int, fields string) *Catalog {
+		var list []string
+		for i := first; i < machines; i += 1 + first {
+			list = append(list, fmt.Sprintf(`{"name": "m%03d", %s}`, i, fields))
+		}
+		s, err := declareJSON(t, s, `{"backdate": true, "machines": [`+strings.Join(list, ",")+`]}`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	s := declare(dated(), 0, fmt.Sprintf(`"site": "ayr", "start": %d, "streams": {"jobs": {"period": "30s"}}`, now-3_600_000))
+	catalogs := []*Catalog{s, declare(s, 0, fmt.Sprintf(`"term": 2, "site": "troon", "since": %d`, now-1_200_000))}
+	catalogs = append(catalogs, declare(catalogs[1], 2, fmt.Sprintf(`"term": 3, "site": "ayr", "since": %d`, now-600_000)))
+	catalogs = append(catalogs, backdated(t, catalogs[1], `"site": "ayr", "start": @-3600, "streams": {"jobs": {"period": "30s"}}`))
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		s, share := catalogs[r.IntN(len(catalogs))], r.IntN(5)
+		var bySlice []sliceTerms
+		names := map[string]bool{}
+		for _, slice := range s.Slices() {
+			own := sliceTerms{slice: slice}
+			for i, m := range slice.Machines {
+				if r.IntN(4) < share {
+					own.terms.add(i)
+					names[m.Name] = true
+				}
+			}
+			s.lateIndexOf(slice)
+			bySlice = append(bySlice, own)
+		}
+		if got := s.countMachines(bySlice); got != len(names) {
+			t.Fatalf("%d machines count as %d", len(names), got)
+		}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"weak"
 
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -15,12 +17,13 @@ import (
 // lateIndex has the late descriptions of a slice's terms.
 type lateIndex struct {
 	once   sync.Once
-	groups []lateGroup
+	groups []lateGroup // the latest last
 	// whole joins all groups. A span touches each of them if it begins before core ends, and ends after core begins.
 	whole lateGroup
 	core  model.Span
-	// later has the terms that are not their machine's first.
-	later members
+	// hasLater tells that some term is not its machine's first. Earlier is nil until a question has counted the machines.
+	hasLater bool
+	earlier  atomic.Pointer[knownEarlier]
 	// first is the least name of the slice's machines.
 	first string
 }
@@ -42,9 +45,7 @@ func (s *Catalog) lateIndexOf(slice *Slice) *lateIndex {
 	index.once.Do(func() {
 		places := map[Correction]int{}
 		for i, m := range slice.Machines {
-			if m.Term() > 1 {
-				index.later.add(i)
-			}
+			index.hasLater = index.hasLater || m.Term() > 1
 			for _, c := range m.Late {
 				at, known := places[c]
 				if !known {
@@ -63,6 +64,7 @@ func (s *Catalog) lateIndexOf(slice *Slice) *lateIndex {
 		if len(slice.Machines) > 0 {
 			index.first = slice.Machines[0].Name
 		}
+		slices.SortStableFunc(index.groups, func(a, b lateGroup) int { return cmp.Or(cmp.Compare(a.made, b.made), cmp.Compare(a.id, b.id)) })
 		index.core = model.Span{To: model.Forever}
 		for i := range index.groups {
 			group := &index.groups[i]
@@ -84,9 +86,16 @@ func (x *lateIndex) touch(all *lateGroup, asked []askedTerms, span model.Span) (
 		all.join(&x.whole)
 		return touched
 	}
-	for i := range x.groups {
-		if group := &x.groups[i]; group.reach.From < span.To && span.From < group.reach.To && group.addAsked(&touched, asked) {
+	isLatest := true
+	for i := range slices.Backward(x.groups) {
+		group := &x.groups[i]
+		switch {
+		case group.reach.From >= span.To || span.From >= group.reach.To || !group.addAsked(&touched, asked):
+		case isLatest:
 			all.join(group)
+			isLatest = false
+		default:
+			all.widen(group)
 		}
 	}
 	return touched
@@ -164,11 +173,17 @@ func (s *Catalog) appendAsked(asked []askedTerms, slice *Slice, matched members,
 func (g *lateGroup) join(other *lateGroup) {
 	if g.id == "" {
 		g.metric = other.metric
-	} else if g.metric != other.metric {
-		g.metric = 0
 	}
 	if other.made > g.made || other.made == g.made && other.id > g.id {
 		g.id, g.made = other.id, other.made
+	}
+	g.widen(other)
+}
+
+// widen is join for another group that is not later.
+func (g *lateGroup) widen(other *lateGroup) {
+	if g.metric != other.metric {
+		g.metric = 0
 	}
 	g.Span = cover(g.Span, other.Span)
 }
@@ -195,22 +210,82 @@ type sliceTerms struct {
 
 // countMachines counts the machines to which some terms belong. The terms are in the order of their slices' ids.
 func (s *Catalog) countMachines(bySlice []sliceTerms) (n int) {
-	isAmong := func(m *Machine) bool {
-		i, found := slices.BinarySearchFunc(bySlice, m.Slice, func(own sliceTerms, id uint32) int { return cmp.Compare(own.slice.ID, id) })
-		at, _ := s.slices[m.Slice].position(m)
-		return found && bySlice[i].terms.has(at)
-	}
 	for _, own := range bySlice {
-		slice, terms := own.slice, own.terms
-		n += terms.count()
-		for later := terms.common(&slice.late.later); later != (members{}); later.remove(later.first()) {
-			m := slice.Machines[later.first()]
-			all := s.Terms(m.Name)
-			at, _ := termIndex(all, m.Term())
-			n -= one(slices.ContainsFunc(all[:at], isAmong))
+		firsts := own.terms
+		for _, earlier := range s.earlierTermsOf(own.slice) {
+			i, found := slices.BinarySearchFunc(bySlice, earlier.id, func(other sliceTerms, id uint32) int { return cmp.Compare(other.slice.ID, id) })
+			if found {
+				firsts.subtract(new(earlier.after(&bySlice[i].terms)))
+			}
 		}
+		n += firsts.count()
 	}
 	return n
+}
+
+// earlierTerms pairs terms of a slice with the earlier terms of their machines that lie in some slice, which may be the same.
+type earlierTerms struct {
+	id             uint32 // of that slice
+	pairs          []termPair
+	later, earlier members // of all the pairs
+}
+
+type termPair struct{ later, earlier uint8 }
+
+// after returns the later terms that are paired with any of some earlier ones.
+func (e *earlierTerms) after(some *members) (later members) {
+	if e.earlier.common(some) == e.earlier {
+		return e.later
+	}
+	for _, pair := range e.pairs {
+		if some.has(int(pair.earlier)) {
+			later.add(int(pair.later))
+		}
+	}
+	return later
+}
+
+// knownEarlier is all the earlier terms of a slice. They rest on other slices, and so are true only of one catalog.
+type knownEarlier struct {
+	in  weak.Pointer[Catalog]
+	all []earlierTerms
+}
+
+// earlierTermsOf returns those of a slice that has a [lateIndex].
+func (s *Catalog) earlierTermsOf(slice *Slice) []earlierTerms {
+	if !slice.late.hasLater {
+		return nil
+	}
+	known := slice.late.earlier.Load()
+	if known != nil && known.in.Value() == s {
+		return known.all
+	}
+	var all []earlierTerms
+	for later, m := range slice.Machines {
+		for _, term := range s.termsBefore(m) {
+			other := s.slices[term.Slice]
+			i := slices.IndexFunc(all, func(e earlierTerms) bool { return e.id == other.ID })
+			if i < 0 {
+				i, all = len(all), append(all, earlierTerms{id: other.ID})
+			}
+			earlier, _ := other.position(term)
+			all[i].pairs = append(all[i].pairs, termPair{uint8(later), uint8(earlier)})
+			all[i].later.add(later)
+			all[i].earlier.add(earlier)
+		}
+	}
+	slice.late.earlier.Store(&knownEarlier{weak.Make(s), all})
+	return all
+}
+
+// termsBefore returns the kept terms of a machine that precede one.
+func (s *Catalog) termsBefore(m *Machine) []*Machine {
+	if m.Term() == 1 {
+		return nil
+	}
+	all := s.Terms(m.Name)
+	at, _ := termIndex(all, m.Term())
+	return all[:at]
 }
 
 // ListLate returns the late descriptions of some terms, which are in order. Each has one entry for all its machines. Given an id,

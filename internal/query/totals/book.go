@@ -279,7 +279,8 @@ func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking
 	var alive Lanes
 	for midnight, until := days.From, days.From; midnight < days.To; midnight += model.Day {
 		if midnight >= until {
-			alive, until = both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day})), b.roster.livesChangeAfter(midnight)
+			alive, until = b.roster.aliveOn(midnight)
+			alive = both(lanes, alive)
 		}
 		if midnight%bundleLength == 0 && inBundles.Contains(midnight) && until >= midnight+bundleLength && !isEmpty(alive) {
 			u := b.useBundle(midnight, alive, now)
@@ -308,7 +309,8 @@ func (b *book) derive(st *state, m *maker, lanes Lanes, days model.Span, declare
 	var neighbour *record
 	for i, left := 0, derivedTogether; i < len(st.reached) && left > 0; i++ {
 		midnight := days.From + int64(i)*model.Day
-		alive := both(lanes, b.roster.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
+		alive, _ := b.roster.aliveOn(midnight)
+		alive = both(lanes, alive)
 		if st.reached[i] == nil && !isEmpty(alive) {
 			if neighbour == nil && i+1 < len(st.reached) {
 				neighbour = st.reached[i+1]

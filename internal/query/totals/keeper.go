@@ -181,7 +181,8 @@ func (k *Keeper) Admit(s Sheaf, span model.Span) (lacking int, ok bool) {
 // lacking returns how many records of a roster the book lacks in some days.
 func (b *book) lacking(r *Roster, days model.Span) (n int) {
 	for midnight := days.From; midnight < days.To; midnight += model.Day {
-		alive := both(r.fit, r.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
+		alive, _ := r.aliveOn(midnight)
+		alive = both(r.fit, alive)
 		if !isEmpty(alive) && b.lookUp(midnight, alive) == nil {
 			n++
 		}

@@ -35,8 +35,8 @@ func (m *maker) prove(lanes Lanes, days model.Span, limits []model.Limits, decla
 	r := m.roster
 	m.proved = zeroed(m.proved, int(days.Length()/model.Day))
 	for i := range m.proved {
-		midnight := days.From + int64(i)*model.Day
-		m.proved[i].lanes = both(lanes, r.aliveIn(model.Span{From: midnight, To: midnight + model.Day}))
+		alive, _ := r.aliveOn(days.From + int64(i)*model.Day)
+		m.proved[i].lanes = both(lanes, alive)
 	}
 	window := model.Span{From: max(days.From-r.reach, m.Span().From), To: days.To}
 	m.ExpectDigests(r.metric(), window)

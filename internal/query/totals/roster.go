@@ -25,6 +25,7 @@ type Roster struct {
 	machines []uint32         // by lane
 	until    []int64          // likewise; see [model.LevelSource]
 	lives    []life
+	seasons  []season
 
 	pace
 	reach int64 // the longest of a hold
@@ -90,6 +91,7 @@ func newRoster(b *book, declared []catalog.Source, revision uint64, horizon int6
 			include(&r.unusual, lane)
 		}
 	}
+	r.seasons = seasonsOf(r.lives)
 	r.labelling = sync.OnceValue(r.chooseLabels)
 	return r
 }
@@ -120,32 +122,6 @@ func (r *Roster) describes(declared []catalog.Source, horizon int64) bool {
 // reached returns the whole days whose holes count in a span.
 func (r *Roster) reached(span model.Span) model.Span {
 	return model.Span{From: span.From - r.reach, To: span.To}.Whole(model.Day)
-}
-
-// aliveIn returns the lanes that may have a level in a span.
-func (r *Roster) aliveIn(span model.Span) (alive Lanes) {
-	for i := range r.lives {
-		l := &r.lives[i]
-		if l.Life.From < span.To && max(l.Life.From, l.Life.To) > span.From-l.Reach() {
-			alive = Either(alive, l.lanes)
-		}
-	}
-	return alive
-}
-
-// livesChangeAfter returns the first midnight after another on which aliveIn may give other lanes for the day.
-func (r *Roster) livesChangeAfter(midnight int64) (next int64) {
-	next = model.Forever
-	for i := range r.lives {
-		l := &r.lives[i]
-		last := min(max(l.Life.From, l.Life.To), model.MaxTime) + l.Reach()
-		for _, change := range [...]int64{model.Floor(l.Life.From, model.Day), model.Ceil(last, model.Day)} {
-			if change > midnight {
-				next = min(next, change)
-			}
-		}
-	}
-	return next
 }
 
 // mayBeBlind returns the lanes of a set whose level in a span may be an earlier term's reading.

@@ -69,6 +69,8 @@ type windows struct {
 	origin, reach int64
 	buckets       []slots
 	whole         slots
+	// plain has, for each bucket, the slots of its window that the next has not. It ends with one that has none.
+	plain []slots
 	// A slot times perRow, shifted down by 32 bits, is its row. The first bucket whose window ends after a slot is about the slot
 	// times perBucket, plus lead.
 	perRow          uint64
@@ -88,6 +90,14 @@ func (w *windows) reset(p pace, grid *model.Grid, reach int64) {
 		w.buckets = append(w.buckets, slotsOf(grid.Bucket(i)))
 	}
 	rowSlots := uint64(p.width / p.period)
+	w.plain = w.plain[:0]
+	for i, own := range w.buckets {
+		if i+1 < len(w.buckets) {
+			own.to = min(own.to, w.buckets[i+1].from)
+		}
+		w.plain = append(w.plain, own)
+	}
+	w.plain = append(w.plain, slots{})
 	w.perRow, w.perBucket = (1<<32+rowSlots-1)/rowSlots, float64(p.period)/float64(grid.Step)
 	w.lead = float64(w.origin-grid.From-grid.Width)/float64(grid.Step) + 0.999
 }
@@ -109,21 +119,11 @@ func (w *windows) hide(s, window slots, ended int32) (touched, rows int32) {
 	return to - from, row(to) + 1 - first
 }
 
-// eachSilence visits the silences of the open sheaf day by day, with the slot of the windows at which the day begins.
-func (w *Worker) eachSilence(visit func(silences []silence, origin int32)) {
-	daySlots := int32(dayHours * w.windows.hourSlots())
-	for day, r := range w.state.reached {
-		if day+1 < len(w.state.reached) && w.state.reached[day+1] != nil {
-			vector.Prefetch(w.state.reached[day+1].silences)
-		}
-		if r != nil {
-			visit(r.silences, int32(day)*daySlots)
-		}
-	}
-}
-
 // silent is what a lane's silences hide in a window: the lesser of their slots and their rows.
-type silent struct{ ended, touched, rows, tails int32 }
+type silent struct {
+	ended, touched, rows, tails int32
+	buckets                     int32 // in which the lane counts
+}
 
 func (n *silent) add(w *windows, s, window slots) {
 	touched, rows := w.hide(s, window, n.ended)
@@ -131,56 +131,73 @@ func (n *silent) add(w *windows, s, window slots) {
 	n.touched, n.rows, n.ended = n.touched+touched, n.rows+rows, s.to
 }
 
-// countSilences gives the silent lanes of the open sheaf their counts.
+// countSilences gives the silent lanes of the open sheaf their counts, and adds up their rows in each bucket for addSilences.
 func (w *Worker) countSilences(q *Question) {
 	roster, win := w.sheaf.Roster, &w.windows
 	win.reset(roster.pace, &q.Grid, roster.reach)
-	if !q.Reports {
-		return
-	}
 	clear(w.silences[:len(roster.sources)])
-	w.eachSilence(func(silences []silence, origin int32) {
-		for _, s := range silences {
-			w.silences[s.lane].add(win, slots{origin + int32(s.from), origin + int32(s.to)}, win.whole)
+	for lane := range w.silent.All {
+		end := q.Buckets
+		if roster.until[lane] < q.To {
+			_, end = q.Overlapping(model.Span{To: roster.until[lane]})
 		}
-	})
+		w.silences[lane].buckets = int32(end)
+	}
+	w.hidden, w.odd = zeroed(w.hidden, q.Buckets), w.odd[:0]
+	for day, r := range w.state.reached {
+		if day+1 < len(w.state.reached) && w.state.reached[day+1] != nil {
+			vector.Prefetch(w.state.reached[day+1].silences)
+		}
+		if r != nil {
+			w.countDay(r.silences, int32(day*dayHours*win.hourSlots()))
+		}
+	}
 	for lane := range w.silent.All {
 		n := &w.silences[lane]
-		if roster.until[lane] > q.From {
+		if q.Reports && roster.until[lane] > q.From {
 			w.counts[lane].Counts = model.Counts{InTail: int64(min(n.touched, n.rows)), Tails: int64(n.tails)}
 		}
 	}
 }
 
+// countDay does that for the silences of a day, which begins at some slot of the windows. Most of them lie well inside one
+// window and apart from the lane's last, and so hide all their rows.
+func (w *Worker) countDay(silences []silence, origin int32) {
+	win := &w.windows
+	plain, hidden, perRow := win.plain, w.hidden, win.perRow
+	rowSlots := int32(win.width / win.period)
+	for _, s := range silences {
+		n, from, to := &w.silences[s.lane], origin+int32(s.from), origin+int32(s.to)
+		b := min(max(int(float64(from)*win.perBucket+win.lead), 0), len(plain)-1)
+		rows := min(int32(uint64(uint32(to))*perRow>>32)+1-int32(uint64(uint32(from))*perRow>>32), to-from+min(rowSlots-1, 1))
+		if (from-plain[b].from)|(plain[b].to-to)|(from-rowSlots-n.ended)|(to-from-rows)|(n.buckets-1-int32(b)) < 0 {
+			w.countSilence(s.lane, slots{from, to}, b)
+			continue
+		}
+		hidden[b] += int64(rows)
+		n.ended, n.touched, n.rows, n.tails = to, n.touched+to-from, n.rows+rows, n.tails+1
+	}
+}
+
+// countSilence counts any silence of a lane, given a bucket that is no later than the first that it touches.
+func (w *Worker) countSilence(lane uint8, own slots, b int) {
+	win, n := &w.windows, &w.silences[lane]
+	for windows := win.buckets[:n.buckets]; b < len(windows) && windows[b].from < own.to; b++ {
+		touched, rows := win.hide(own, windows[b], n.ended)
+		w.hidden[b] += int64(rows)
+		if rows > touched {
+			w.odd = append(w.odd, b<<8|int(lane))
+		}
+	}
+	n.add(win, own, win.whole)
+}
+
 // addSilences adds what the silent lanes of the open sheaf may hide to a row. Their rows add up, but for the few buckets
 // in which a silence touches more rows than slots.
 func (w *Worker) addSilences(row *model.LevelRow) {
-	roster, win := w.sheaf.Roster, &w.windows
-	var ended, buckets [tile.MaxColumns]int32
-	for lane := range w.silent.All {
-		buckets[lane] = int32(row.Buckets)
-		if roster.until[lane] < row.To {
-			_, end := row.Overlapping(model.Span{To: roster.until[lane]})
-			buckets[lane] = int32(end)
-		}
-	}
-	w.hidden, w.odd = zeroed(w.hidden, row.Buckets), w.odd[:0]
-	w.eachSilence(func(silences []silence, origin int32) {
-		for _, s := range silences {
-			own, windows := slots{origin + int32(s.from), origin + int32(s.to)}, win.buckets[:buckets[s.lane]]
-			for b := max(int(float64(own.from)*win.perBucket+win.lead), 0); b < len(windows) && windows[b].from < own.to; b++ {
-				touched, rows := win.hide(own, windows[b], ended[s.lane])
-				w.hidden[b] += int64(rows)
-				if rows > touched {
-					w.odd = append(w.odd, b<<8|int(s.lane))
-				}
-			}
-			ended[s.lane] = own.to
-		}
-	})
 	slices.Sort(w.odd)
 	for _, odd := range slices.Compact(w.odd) {
-		n := w.silenceIn(uint8(odd), win.buckets[odd>>8])
+		n := w.silenceIn(uint8(odd), w.windows.buckets[odd>>8])
 		w.hidden[odd>>8] -= int64(max(n.rows-n.touched, 0))
 	}
 	for b, hidden := range w.hidden {

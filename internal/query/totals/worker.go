@@ -31,7 +31,7 @@ type Worker struct {
 	records   []*record
 	parts     []*part
 	dayTotals []*dayTotal
-	lives     []sharedLife
+	lives     census
 
 	// The lanes of the open sheaf whose pieces do not count all their holes: the plain ones with sparse gaps, the intricate
 	// ones that are counted from their timelines, and the others.
@@ -72,12 +72,6 @@ func (e extent) fits(p *plan) bool {
 	return e.size*float64(max(p.bucketSlots, p.period)) < 1<<61 && e.size < mostUnits/2 && e.lanes*p.bucketSlots < 1<<31
 }
 
-// sharedLife is the part of a question's range that so many sources are alive for.
-type sharedLife struct {
-	model.Span
-	sources int64
-}
-
 // Open adds a sheaf to a share, and tells whether it could. If not, nothing has changed, and the sources must be read.
 // MayList is asked whether to list the holes, given about how many the sheaf has.
 func (w *Worker) Open(ctx context.Context, shard view.Shard, s *Sheaf, q *Question, share *level.Share, mayList func(holes int64) bool) (ok bool, err error) {
@@ -111,7 +105,7 @@ func (w *Worker) Open(ctx context.Context, shard view.Shard, s *Sheaf, q *Questi
 	for lane := range w.intricate.All {
 		w.addIntricate(&share.LevelRow, lane, blind.Has(lane))
 	}
-	w.addLives(share)
+	w.lives.addLives(s, share)
 	w.waiting, w.records = append(w.waiting, waiting{*s, shard, len(w.records), bounds}), append(w.records, w.state.records...)
 	w.parts, w.dayTotals = append(w.parts, w.own...), w.state.appendDayTotals(w.dayTotals, q.planFor(s.Roster.pace), w.own)
 	if hasParts(w.own) {
@@ -225,28 +219,6 @@ func (w *Worker) checkBlind(blind Lanes, q *Question) bool {
 // Unchanged tells whether the open sheaf has all the facts of a later snapshot.
 func (w *Worker) Unchanged(r *view.Reader) bool { return w.sheaf.Roster.book.unchanged(&w.state, r) }
 
-func (w *Worker) addLives(share *level.Share) {
-	for i := range w.sheaf.Roster.lives {
-		l := &w.sheaf.Roster.lives[i]
-		n, span := int64(count(both(l.lanes, w.sheaf.Lanes))), l.Life.Intersect(share.Span)
-		if n > 0 {
-			share.Start = min(share.Start, l.Life.From)
-		}
-		if n == 0 || span.Empty() {
-			continue
-		}
-		// The last few are enough to look at, since only a life that fills the range is common.
-		const recent = 4
-		from := max(len(w.lives)-recent, 0)
-		at := slices.IndexFunc(w.lives[from:], func(o sharedLife) bool { return o.Span == span })
-		if at < 0 {
-			w.lives = append(w.lives, sharedLife{span, n})
-		} else {
-			w.lives[from+at].sources += n
-		}
-	}
-}
-
 // Total adds up the counts of the open sheaf, and returns the lanes that have broken a limit.
 func (w *Worker) Total() (total Count, broken Lanes) {
 	var stored, inGaps, inTail, atLeast, gaps, tails int64
@@ -287,9 +259,7 @@ func (w *Worker) Close() {
 // nobody will ask for the rounding of its figures.
 func (w *Worker) Flush(q *Question, share *level.Share, finish bool) (err error) {
 	defer w.Forget()
-	for _, l := range w.lives {
-		share.AddLife(&model.LevelSource{Period: 1, Hold: 1, Life: l.Span}, l.sources)
-	}
+	w.lives.flush(&share.LevelRow)
 	for rest := w.waiting; len(rest) > 0 && err == nil; {
 		p, bounds, n := q.planFor(rest[0].Roster.pace), rest[0].extent, 1
 		for ; n < len(rest) && rest[n].Roster.pace == p.pace && bounds.beside(rest[n].extent).fits(p); n++ {
@@ -308,7 +278,7 @@ func (w *Worker) Forget() {
 	clear(w.dayTotals)
 	w.parts, w.dayTotals = w.parts[:0], w.dayTotals[:0]
 	clear(w.adder.phases)
-	w.waiting, w.records, w.lives, w.adder.plan = w.waiting[:0], w.records[:0], w.lives[:0], nil
+	w.waiting, w.records, w.lives.steps, w.adder.plan = w.waiting[:0], w.records[:0], w.lives.steps[:0], nil
 }
 
 // addTogether adds sheaves that have one plan, and fit the words of an adder with some extent.
