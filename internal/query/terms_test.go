@@ -49,7 +49,7 @@ func TestAMachineThatMovesWhileTwoReadingsAreAbsent(t *testing.T) {
 }
 
 // termsFederation declares machines that change in every way, and returns their facts.
-func (c *testCluster) termsFederation(rng *rand.Rand, length int64) (facts []model.Fact) {
+func (c *testCluster) termsFederation(rng *rand.Rand, length int64) []model.Fact {
 	stream := func() map[string]wire.Stream {
 		period, limits := pick(
 			rng,
@@ -86,6 +86,11 @@ func (c *testCluster) termsFederation(rng *rand.Rand, length int64) (facts []mod
 			c.declare(next)
 		}
 	}
+	return c.factsOfTerms(rng, length)
+}
+
+// factsOfTerms returns a history for each declared term, in no order.
+func (c *testCluster) factsOfTerms(rng *rand.Rand, length int64) (facts []model.Fact) {
 	for _, m := range c.latest().SelectMachines(nil) {
 		s, _ := m.Source(1)
 		slots, earlier := int((min(s.End, start+length)-s.Start)/s.Period), rng.Int64N(3)
@@ -141,6 +146,53 @@ func TestAnswersAboutTermsMatchTheSlowTwin(t *testing.T) {
 				tw.expectReadings(t, selection, &readings)
 			}
 		})
+	}
+}
+
+// Most terms here differ only in their labels, so their machines' peaks are folded together. A few differ in each way that forbids it.
+func TestPeaksOfMachinesWithLikeTermsMatchTheSlowTwin(t *testing.T) {
+	const length = 2 * model.Day
+	for seed := range 4 * *levelSeeds {
+		rng, c := rand.New(rand.NewPCG(seed, 4)), newCluster(t, 3)
+		for i := range [...]int{1, 24, 6, 24}[seed%4] {
+			name, since, period := fmt.Sprint("m", i), start, 5*minute
+			if i == 3 {
+				period *= 2
+			}
+			c.declare(held(name, "big", period, pick[int64](rng, 1, 1, 1, 3), -5, 60))
+			for term := 2; term < 3+rng.IntN(3); term++ {
+				since += model.Hour + rng.Int64N(length/2)
+				next := wire.Machine{Name: name, Term: term, Since: new(since), Labels: map[string]string{"gpu": fmt.Sprint(term)}}
+				switch rng.IntN(12) {
+				case 0, 1:
+					c.declare(wire.Machine{Name: name, End: new(since - rng.Int64N(30*minute))})
+				case 2:
+					next.Streams = held("", "", period, 1, -20, 100).Streams
+				case 3:
+					next.Streams = held("", "", period, 3, -5, 60).Streams
+				case 4:
+					next.Streams = held("", "", 20*minute, 1, -5, 60).Streams
+				default:
+					next.Streams = held("", "", period, 1, -5, 60).Streams
+				}
+				c.declare(next)
+			}
+		}
+		c.save(c.factsOfTerms(rng, length)...)
+		if seed%2 == 0 {
+			c.flush()
+		}
+		tw := c.twin()
+		for i := range 40 {
+			r := randomLevelRequest(rng, length)
+			r.Match, r.By, r.Then = "", []string{"machine"}, pick(rng, "min", "max", "max", "p95")
+			if i%8 == 0 && r.Step != 0 {
+				r.Window = min(2*r.Step, wire.Duration(r.To-r.From))
+			}
+			if d := difference(c.nodes[i%len(c.nodes)].answer(t, r, JSON), tw.answer(r)); d != "" {
+				t.Fatalf("seed %d, %+v: %s", seed, r, d)
+			}
+		}
 	}
 }
 

@@ -31,7 +31,19 @@ func AloneTogether(grid *model.Grid, then model.Then, like *Source) int {
 	return int(max(maxHeldSlots/max(slots, 1), 1))
 }
 
-// AddAlone is Add for shares that each get one source and no other, and that are not sent to another node.
+// FewestJoined is the fewest sources that AddAlone needs, should any of its shares have several.
+const FewestJoined = fewSources + 1
+
+// Follows tells whether AddAlone may take an open source for the next term of another, in some buckets. Each of their readings then stands
+// for its own slot, and their holes have the same bounds.
+func (s *Source) Follows(earlier *Source, grid *model.Grid, then model.Then) bool {
+	around := s.Around(grid.Span)
+	return (then == model.ThenMin || then == model.ThenMax) && s.Period == earlier.Period && s.Limits == earlier.Limits &&
+		s.Life.From >= earlier.Life.To && s.kindIn(around) == plain && earlier.kindIn(around) == plain
+}
+
+// AddAlone is Add for shares that each get one source and no other, and that are not sent to another node. A share may also
+// have terms that each follow the last, if all sources have one period, and there are from FewestJoined to [tile.MaxColumns].
 func (w *Worker) AddAlone(ctx context.Context, shares []Share, shareOf func(source int) int) error {
 	w.alone = buffers.Sized(w.alone, len(shares))
 	clear(w.alone[len(shares):cap(w.alone)]) // or each would keep the most memory that it ever needed
@@ -211,7 +223,9 @@ func (w *Worker) reduceFolded(ctx context.Context, shares []Share, c *cohort) er
 			}
 		}
 		for _, p := range c.picks {
-			w.alone[p.share].takePanes(&w.panes, &w.sums[p.share])
+			if l := &w.alone[p.share]; l.bucket == i { // else another of its terms has finished the bucket
+				l.takePanes(&w.panes, &w.sums[p.share])
+			}
 		}
 	}
 	return nil
@@ -236,7 +250,7 @@ func (l *loner) takePanes(p *panes, sums *paneSums) {
 	holed := l.share.Cells[l.bucket].Holed
 	take(&fullGap, 0, full)
 	take(&otherHole, 0, holed-full)
-	take(nil, 0, bucket.Intersect(model.Span{From: l.source.Life.From, To: model.Forever}).Length()-stored-holed)
+	take(nil, 0, bucket.Intersect(model.Span{From: l.share.Start, To: model.Forever}).Length()-stored-holed)
 	l.finish()
 }
 

@@ -84,7 +84,7 @@ func (w *Worker) addFolded(first, n int, by vector.Combiner) {
 		pane := p.paneOf(p.times[first+i] / p.period)
 		for _, l := range w.lanes {
 			sums := &w.sums[l.share]
-			if l.lanes&(l.lanes-1) == 0 || table.Stat == tile.Sum && !table.Sums.Plain() {
+			if l.lanes&(l.lanes-1) == 0 || by != vector.Sum || table.Stat == tile.Sum && !table.Sums.Plain() {
 				sums.stored[first+i+1] += w.addEachFolded(sums, pane, i*table.Stride+l.column, l.lanes, by)
 				continue
 			}

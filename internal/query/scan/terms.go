@@ -2,11 +2,14 @@ package scan
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -160,4 +163,53 @@ func (s *scan) joinedTask(machines [][]catalog.Source) (t task) {
 		t.sources[i], t.machines[i], t.rows[i] = all[i].Source, all[i].joinedTerm, all[i].row
 	}
 	return t
+}
+
+// addJoinedLevels adds a task's machines, each to its group, for a question that is not additive. Those whose terms are alike
+// go together, as lone sources would. Of any other the whole level is held until it is written.
+func (s *scan) addJoinedLevels(ctx context.Context, w *worker, t *task) error {
+	work, places := &w.levels, make([]int, len(t.groups)) // of the alike ones among themselves
+	var alike []*group
+	for row, isAlike := range s.findAlike(work.Sources, t) {
+		places[row] = -1
+		if isAlike {
+			places[row], alike = len(alike), append(alike, t.groups[row])
+			continue
+		}
+		err := s.addLevels(ctx, w, work.Add, t.groups[row:row+1], func(i int) int { return int(t.rows[i]) - row })
+		if err != nil {
+			return err
+		}
+	}
+	return s.addLevels(ctx, w, work.AddAlone, alike, func(i int) int { return places[t.rows[i]] })
+}
+
+// findAlike tells for each of a task's groups whether [level.Worker.AddAlone] may take its terms.
+func (s *scan) findAlike(sources []level.Source, t *task) []bool {
+	alike := make([]bool, len(t.groups))
+	if s.unfinished || s.Buckets > maxSharedCells/len(t.groups) || s.Buckets > subanswer.Stretch || len(sources) > maxTaskSources {
+		return alike
+	}
+	order := make([]int, len(sources))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int {
+		return cmp.Or(cmp.Compare(t.rows[a], t.rows[b]), cmp.Compare(sources[a].Life.From, sources[b].Life.From))
+	})
+	taken := 0
+	for first, end := 0, 0; first < len(order); first = end {
+		row := t.rows[order[first]]
+		alike[row] = sources[order[first]].Period == sources[0].Period
+		for end = first + 1; end < len(order) && t.rows[order[end]] == row; end++ {
+			alike[row] = alike[row] && sources[order[end]].Follows(&sources[order[end-1]], &s.Grid, s.Then)
+		}
+		if alike[row] {
+			taken += end - first
+		}
+	}
+	if taken < level.FewestJoined {
+		clear(alike)
+	}
+	return alike
 }
