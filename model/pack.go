@@ -1,6 +1,9 @@
 package model
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // A plain gap fills its slots and follows an unbroken run. It is packed in one four-byte word: the
 // slots before it, above lengthBits for the slots in it. Any other hole is a zero word and five varints.
@@ -116,6 +119,19 @@ func (h *Hole) unpackNext(b []byte, period int64) (rest []byte) {
 func varints(b []byte, v *[5]int64) (rest []byte) {
 	var zigzag uint64
 	var read, shift uint
+	for ; read < uint(len(v)) && len(b) >= 4; read++ { // most have up to four bytes, and then need no branch on their length
+		word := binary.LittleEndian.Uint32(b)
+		ends := ^word & 0x80808080
+		if ends == 0 {
+			break
+		}
+		word &= ends ^ (ends - 1)
+		word = word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)
+		v[read], b = int64(word>>1)^-int64(word&1), b[bits.TrailingZeros32(ends)/8+1:]
+	}
+	if read == uint(len(v)) {
+		return b
+	}
 	for i, c := range b {
 		zigzag, shift = zigzag|uint64(c&0x7f)<<(shift%64), shift+7
 		if c >= 0x80 {

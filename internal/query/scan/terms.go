@@ -28,11 +28,10 @@ type joinedTerm struct {
 
 // mayJoin tells whether a source is an exception, should another term of it be in its group.
 func (q *Question) mayJoin(s *catalog.Source) bool {
-	later, earlier := s.Machine.Term() > 1, s.Resumes != 0
 	if q.ByMachine() {
-		return later || earlier
+		return s.Resumes != 0 || s.Machine.Term() > 1
 	}
-	return s.Start < q.To && s.End > q.From && (later && s.Start > q.From || earlier && s.Resumes < q.To)
+	return s.Start < q.To && s.End > q.From && (s.Resumes != 0 && s.Resumes < q.To || s.Start > q.From && s.Machine.Term() > 1)
 }
 
 // joinedSet is the terms of one machine that are in one group.
