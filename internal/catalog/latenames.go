@@ -251,7 +251,7 @@ type knownEarlier struct {
 	all []earlierTerms
 }
 
-// earlierTermsOf returns those of a slice that has a [lateIndex].
+// earlierTermsOf returns the earlier terms of a slice that has a [lateIndex].
 func (s *Catalog) earlierTermsOf(slice *Slice) []earlierTerms {
 	if !slice.late.hasLater {
 		return nil

@@ -64,7 +64,7 @@ type census struct {
 	steps []int64
 }
 
-// addLives adds those of a sheaf to a share.
+// addLives adds the lives of a sheaf to a share.
 func (c *census) addLives(s *Sheaf, share *level.Share) {
 	if len(c.steps) == 0 {
 		c.steps = zeroed(c.steps, share.Buckets+1)
