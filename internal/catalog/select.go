@@ -44,6 +44,28 @@ func (s *Catalog) SelectIn(slice uint32, metric string, matchers Matchers) Selec
 	return selectIn(in, s.metricIDs[metric], newFilter(matchers).apply(in, firstMembers(len(in.Machines))))
 }
 
+// SelectInEach is [Catalog.SelectIn] for each of some slices.
+func (s *Catalog) SelectInEach(ids []uint32, metric string, matchers Matchers) []Selected {
+	found, id, f := make([]Selected, len(ids)), s.metricIDs[metric], newFilter(matchers)
+	var named map[uint32]members
+	if names := matchers.only(MachineLabel); names != nil && len(names) < SliceSize/8*len(ids) { // quicker than a test of each machine
+		named = make(map[uint32]members, len(ids))
+		for _, at := range ids {
+			named[at] = members{}
+		}
+		isAsked := func(slice *Slice) bool { _, asked := named[slice.ID]; return asked }
+		s.matchWhile(matchers, isAsked, func(slice *Slice, matched members) { named[slice.ID] = matched })
+	}
+	for i, at := range ids {
+		slice, matched := s.slices[at], named[at]
+		if named == nil {
+			matched = f.apply(slice, firstMembers(len(slice.Machines)))
+		}
+		found[i] = selectIn(slice, id, matched)
+	}
+	return found
+}
+
 func selectIn(slice *Slice, metric uint32, matched members) Selected {
 	all := slice.metricSources(metric)
 	s := Selected{Slice: slice, Sources: all.sources, Terms: all.terms, ends: all.ends, matched: matched.common(&all.members)}
@@ -79,6 +101,10 @@ func byName(a, b *Machine) int {
 
 // position returns the index of one of the slice's machines.
 func (s *Slice) position(m *Machine) (int, bool) {
+	at := slices.Index(s.Machines, m) // a search by name would wait for memory twice at each step
+	if at >= 0 {
+		return at, true
+	}
 	return slices.BinarySearchFunc(s.Machines, m, byName)
 }
 
@@ -107,9 +133,11 @@ func (s *Catalog) matchWhile(matchers Matchers, wanted func(*Slice) bool, visit 
 		for len(named) > 0 {
 			slice := s.slices[named[0].Slice]
 			var candidates members
-			for ; len(named) > 0 && named[0].Slice == slice.ID; named = named[1:] {
-				i, _ := slice.position(named[0])
-				candidates.add(i)
+			for isWanted := wanted(slice); len(named) > 0 && named[0].Slice == slice.ID; named = named[1:] {
+				if isWanted {
+					i, _ := slice.position(named[0])
+					candidates.add(i)
+				}
 			}
 			try(slice, candidates)
 		}
@@ -184,8 +212,8 @@ func (f filter) apply(slice *Slice, left members) members {
 				return members{}
 			}
 		case t.Name == MachineLabel:
-			for j, m := range slice.Machines {
-				if left.has(j) && !t.Matches(m.Name) {
+			for j := range new(left).all {
+				if !t.Matches(slice.Machines[j].Name) {
 					left.remove(j)
 				}
 			}

@@ -73,6 +73,17 @@ func TestSelectAgreesWithTestingEveryMachine(t *testing.T) {
 				t.Errorf("%s: slice %d is wrongly whole or not", text, selected.Slice.ID)
 			}
 		}
+		var ids []uint32
+		var each []Source
+		for _, slice := range s.Slices() {
+			ids = append(ids, slice.ID)
+		}
+		for _, selected := range slices.Concat(s.SelectInEach(ids[:50], "queue", matchers), s.SelectInEach(ids[50:], "queue", matchers)) {
+			each = append(each, selected.Sources...)
+		}
+		if !slices.Equal(each, got) {
+			t.Errorf("%s: slice by slice there are %d sources, and not %d", text, len(each), len(got))
+		}
 		same := func(a, b Source) bool { return a.ID == b.ID && a.Machine == b.Machine && *a.Stream == *b.Stream }
 		if !slices.EqualFunc(got, want, same) || len(s.SelectMachines(matchers)) != matched {
 			t.Errorf("%s: got %d sources, want %d", text, len(got), len(want))

@@ -171,10 +171,11 @@ func (e *Service) scanWith(
 	if err != nil {
 		return nil, err
 	}
-	in.Selected = slices.Grow(in.Selected, len(body.Slices))
-	for _, id := range body.Slices {
-		if s := in.Inventory.SelectIn(id, body.Metric, matchers); shards[s.Slice.Shard] != nil {
-			if i, thinned := findThinning(body.Thinned, id); thinned {
+	found := in.Inventory.SelectInEach(body.Slices, body.Metric, matchers)
+	in.Selected = found[:0]
+	for _, s := range found {
+		if shards[s.Slice.Shard] != nil {
+			if i, thinned := findThinning(body.Thinned, s.Slice.ID); thinned {
 				s = withoutEnded(s, body.Ended, body.Thinned[i].Kept, shards[s.Slice.Shard])
 			}
 			in.Selected = append(in.Selected, s)

@@ -93,55 +93,6 @@ func (t *Tile) Heights(dst []Row, before *Row) {
 	}
 }
 
-// Lane is Heights for one lane. It finds the lane's change among those of each row, without laying out the others.
-func (t *Tile) Lane(dst []int32, before int32, lane int) {
-	var changes [Lanes]int32
-	switch {
-	case t.dense:
-		for r := range changes[:t.rows] {
-			changes[r] = int32(int8(t.changes[r*t.lanes+lane]))
-		}
-	case len(t.words) > 0:
-		for r := range changes[:t.rows] {
-			changes[r] = t.word(r, lane)
-		}
-	case len(t.masks) > 0:
-		t.laneNibbles(changes[:t.rows], uint(lane)%Lanes)
-	}
-	for b := t.small; len(b) >= smallPatch; b = b[smallPatch:] {
-		if int(b[0]%Lanes) == lane {
-			x := int32(binary.LittleEndian.Uint32(b[:4]))
-			changes[x>>6&63] += x << 8 >> 20
-		}
-	}
-	for b := t.large; len(b) >= largePatch; b = b[largePatch:] {
-		if int(b[0]%Lanes) == lane {
-			changes[binary.LittleEndian.Uint16(b)>>6&63] += int32(binary.LittleEndian.Uint32(b[2:]))
-		}
-	}
-	for r, change := range changes[:min(len(dst), t.rows)] {
-		before += change
-		dst[r] = before
-	}
-}
-
-func (t *Tile) laneNibbles(changes []int32, lane uint) {
-	stride := padded(t.lanes) >> 3
-	masks, nibbles, steps := t.masks[:len(t.masks)+8], t.changes, t.steps
-	if accelerated {
-		oneLaneKernel(&changes[0], &masks[0], &nibbles[0], steps, stride, len(changes), int(lane), 2*len(nibbles)-1)
-		return
-	}
-	all, below, at := uint64(1)<<(8*stride)-1, uint64(1)<<lane-1, 0
-	for r := range changes {
-		mask := binary.LittleEndian.Uint64(masks[r*stride:]) & all
-		i := uint(at + bits.OnesCount64(mask&below))
-		pair := nibbles[min(i/2, uint(len(nibbles)-1))]
-		changes[r] = int32(steps[pair>>(i%2*4)&15]) & -int32(mask>>(lane%Lanes)&1)
-		at += bits.OnesCount64(mask)
-	}
-}
-
 var noChanges [2 * Overrun]byte
 
 // expand returns a byte for each lane of the rows from one to another, which lie stride apart from row 0 on.

@@ -73,13 +73,30 @@ func TestTilesComeBack(t *testing.T) {
 			rows, lanes := randomTile(t, r, tile)
 			got := make([]Row, r.IntN(len(rows)))
 			tile.Heights(got, &rows[0])
-			lane, alone := r.IntN(lanes), make([]int32, len(got))
-			tile.Lane(alone, rows[0][lane], lane)
+			lane, alone := r.IntN(lanes), new([Lanes]int32)
+			tile.LaneChanges(alone, lane)
 			for i := range got {
-				if !slices.Equal(got[i][:lanes], rows[1+i][:lanes]) || alone[i] != got[i][lane] {
+				if !slices.Equal(got[i][:lanes], rows[1+i][:lanes]) || alone[i] != got[i][lane]-rows[i][lane] {
 					t.Fatalf("row %d is %v for %v", i, got[i], rows[1+i])
 				}
 			}
+		}
+	})
+}
+
+func TestSumPresent(t *testing.T) {
+	eitherWay(t, func(t *testing.T, r *rand.Rand) {
+		heights := make([]int32, 200)
+		var sum, present int64
+		for i := range heights {
+			heights[i] = r.Int32() * r.Int32N(2)
+		}
+		for i, height := range heights {
+			gotSum, gotPresent := SumPresent(heights[:i])
+			if gotSum != sum || gotPresent != present {
+				t.Fatalf("%d heights give %d and %d, and not %d and %d", i, gotSum, gotPresent, sum, present)
+			}
+			sum, present = sum+int64(height), present+int64(min(height, 1))
 		}
 	})
 }

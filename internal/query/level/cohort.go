@@ -64,10 +64,17 @@ func (c *cohort) foldable(share *Share) bool {
 	return c.kind == plain && (share.Additive() || share.reduced && (sifted || share.Then == model.ThenMin || share.Then == model.ThenMax))
 }
 
+// isSummed tells whether the store's sums of lanes give the areas of a cohort over days, however few its sources are.
+func (c *cohort) isSummed(shares []Share) bool {
+	share := &shares[0]
+	return len(shares) == 1 && c.kind == plain && share.Additive() && share.Across == model.AcrossSum && share.Length() > model.Day && c.byDays(share)
+}
+
 // walked tells whether a cohort must be read reading by reading, or is quicker so.
-func (c *cohort) walked(share *Share) bool {
+func (c *cohort) walked(shares []Share) bool {
+	share := &shares[0]
 	curved := !share.Additive() && !share.reduced
-	if len(c.picks) <= fewSources && (curved && share.Length() <= model.Day || !curved && share.Step < manySlots*c.period) {
+	if len(c.picks) <= fewSources && !c.isSummed(shares) && (curved && share.Length() <= model.Day || !curved && share.Step < manySlots*c.period) {
 		return true
 	}
 	return c.kind == odd || !c.byDays(share) && !c.foldable(share)
@@ -88,7 +95,7 @@ func (w *Worker) addCohort(ctx context.Context, shares []Share, c *cohort) (err 
 	}
 	inPages := c.kind == plain && w.Reader.InPages()
 	switch {
-	case c.foldable(share) && (inPages || !c.byDays(share) || len(shares)*sourcesPerShare > len(c.picks)):
+	case c.foldable(share) && (inPages || !c.byDays(share) || len(shares)*sourcesPerShare > len(c.picks) && !c.isSummed(shares)):
 		err = w.fold(ctx, shares, c.picks)
 	case inPages: // the days then give only the curves
 		err = cmp.Or(w.addDays(ctx, shares, c), w.fold(ctx, shares, c.picks))

@@ -85,7 +85,7 @@ func (w *Worker) Add(ctx context.Context, shares []Share, shareOf func(source in
 	w.picked, w.Counts = w.picked[:0], buffers.Sized(w.Counts, len(w.Sources))
 	w.gather(shares, shareOf)
 	for i := range w.cohorts {
-		if c := &w.cohorts[i]; c.walked(&shares[0]) {
+		if c := &w.cohorts[i]; c.walked(shares) {
 			w.picked = append(w.picked, c.picks...)
 		} else if err := w.addCohort(ctx, shares, c); err != nil {
 			return err

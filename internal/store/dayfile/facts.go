@@ -20,13 +20,13 @@ type readingRoom struct {
 
 	extremes, lasts []float64
 	ints            []int64
-	heights         []int32
 	codes           []byte
 	chains          []model.Chain
 	sums            []exact.Sum
 	column          Column
 	presence        Presence
 	tile            *vector.Tile
+	heightRoom
 }
 
 func (r *readingRoom) someTile() *vector.Tile {
@@ -187,34 +187,15 @@ func readingsBefore(filled []Stretch, row int) (n int) {
 // decodeRows sets the room's values to the so many that a lane has in some rows.
 func (g *Group) decodeRows(lane int, filled []Stretch, rows Stretch, count int) error {
 	h, room, page := &g.head, &g.room, lane/PageLanes
-	first, last := h.TileOf(rows.From), h.TileOf(rows.To-1)
-	if !h.HasCheckpoint(first) {
-		first--
-	}
-	if err := g.fetchAll(h.CheckpointRecord(page, first), h.TileRecord(page, last)); err != nil {
-		return err
-	}
-	checkpoint, err := g.Checkpoint(page, first)
+	heights, err := g.Heights(page, 1<<(lane%PageLanes), rows)
 	if err != nil {
 		return err
-	}
-	if _, ok := vector.ReadLanes(nil, checkpoint, h.Pages[page].Lanes); !ok {
-		return g.malformed()
-	}
-	room.heights = buffers.Sized(room.heights, h.Rows)
-	for tile, height := first, laneOf(checkpoint, lane); tile <= last; tile++ {
-		if err := g.Tile(room.someTile(), page, tile); err != nil {
-			return err
-		}
-		row, n := h.RowsOf(tile)
-		room.tile.Lane(room.heights[row:row+n], height, lane%PageLanes)
-		height = room.heights[row+n-1]
 	}
 	room.values, room.codes = buffers.Sized(room.values, count), buffers.Sized(room.codes, 4*count+vector.Overrun)[:0]
 	for s := range within(filled, rows) {
 		at := len(room.codes)
 		room.codes = room.codes[:at+4*(s.To-s.From)]
-		vector.Pack(room.codes[at:], room.heights[s.From:s.To], 0, 32)
+		vector.Pack(room.codes[at:], heights[0][s.From:s.To], 0, 32)
 	}
 	base := h.Pages[page].Bases.At(lane % PageLanes)
 	clear(room.values)

@@ -242,6 +242,11 @@ func (g *Group) Bytes(r Record) ([]byte, error) {
 		}
 		b = g.find(x)
 	}
+	return g.open(r, b)
+}
+
+// open returns the bytes of a record that has been read, and checks them unless it has.
+func (g *Group) open(r Record, b []byte) ([]byte, error) {
 	word, bit := int(r/64), uint64(1)<<(r%64)
 	for len(g.checked) <= word {
 		g.checked = append(g.checked, 0)

@@ -45,15 +45,27 @@ func SumMembers(g *dayfile.Group, members []Member, edges []int64, use func(*Mem
 			lanes[page] |= own
 		}
 	}
-	if err := m.fetch(s, &lanes); err != nil {
+	walked := lanes
+	for page := range lanes.pages() {
+		if m.isQuickerAlone(lanes[page]) {
+			walked[page] = 0
+		}
+	}
+	if err := m.fetch(s, &walked); err != nil {
 		return err
 	}
 	for page := range lanes.pages() {
 		s.turn(page)
 		s.scale(&m.bases, &m.greatest)
-		m.halves.Set(m.bases[:s.page.Lanes])
 		m.take(s, lanes[page])
-		if err := m.run(m); err != nil {
+		var err error
+		if walked[page] == 0 {
+			err = m.addAlone()
+		} else {
+			m.halves.Set(m.bases[:s.page.Lanes])
+			err = m.run(m)
+		}
+		if err != nil {
 			return err
 		}
 	}
