@@ -133,11 +133,18 @@ func (l *levels) prune() {
 	l.sift(l.slots[:0], l.slots)
 }
 
-// addHint notes a level that some slots all reach, before any is added.
-func (l *levels) addHint(level float64) {
-	if len(l.slots) < cap(l.slots) || l.grow(2*len(l.slots)+leastPruned) {
-		l.slots = append(l.slots, level)
+// addHints notes levels that so many slots all reach, before any is added. There are n, a stride apart, but one counts only if
+// it has all its readings.
+func (l *levels) addHints(hints, readings []float64, stride, n int, slots float64) {
+	size := len(l.slots)
+	if size+n > cap(l.slots) && !l.grow(2*size+n+leastPruned) {
+		return
 	}
+	room := l.slots[:size+n]
+	for at := 0; at < n*stride; at += stride {
+		room[size], size = hints[at], size+index(readings[at] == slots)
+	}
+	l.slots = room[:size]
 }
 
 // takeHints sets a first bound, if enough slots reach one. Each hint stands for so many.

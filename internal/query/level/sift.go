@@ -29,11 +29,10 @@ func (w *Worker) sift(ctx context.Context, c *cohort, span model.Span) error {
 	}
 	hour := max(model.Floor(model.Hour, c.period), c.period)
 	slots := hour / c.period
-	err := w.eachFolded(ctx, c, span, hour, near, func(_ model.Span, first int) error {
+	err := w.eachFoldedDay(ctx, c, span, hour, near, func(edges []int64) error {
 		for _, p := range c.picks {
-			if at := first + p.source; w.table.Count[at] == float64(slots) {
-				w.alone[p.share].stored.addHint(w.table.Value[at])
-			}
+			at := p.source - c.picks[0].source
+			w.alone[p.share].stored.addHints(w.table.Value[at:], w.table.Count[at:], w.table.Stride, len(edges)-1, float64(slots))
 		}
 		return nil
 	})
@@ -139,6 +138,18 @@ func (w *Worker) siftBlocks(ctx context.Context, c *cohort, day model.Span, far 
 // a piece's figure for source i at first + i.
 func (w *Worker) eachFolded(
 	ctx context.Context, c *cohort, span model.Span, length int64, stat tile.Stat, visit func(piece model.Span, first int) error,
+) error {
+	return w.eachFoldedDay(ctx, c, span, length, stat, func(edges []int64) (err error) {
+		for i := 0; i < len(edges)-1 && err == nil; i++ {
+			err = visit(model.Span{From: edges[i], To: edges[i+1]}, i*w.table.Stride-c.picks[0].source)
+		}
+		return err
+	})
+}
+
+// eachFoldedDay is eachFolded for all the pieces of a day at once, which lie between some edges.
+func (w *Worker) eachFoldedDay(
+	ctx context.Context, c *cohort, span model.Span, length int64, stat tile.Stat, visit func(edges []int64) error,
 ) (err error) {
 	first, end := c.picks[0].source, c.picks[len(c.picks)-1].source+1
 	var edges []int64
@@ -152,8 +163,8 @@ func (w *Worker) eachFolded(
 			edges = append(edges, min(at+length, day.To))
 		}
 		err = cmp.Or(w.Reader.Fold(&w.table, first, end, edges, stat), ctx.Err(), w.Budget.refusal)
-		for i := 0; i < len(edges)-1 && err == nil; i++ {
-			err = visit(model.Span{From: edges[i], To: edges[i+1]}, i*w.table.Stride-first)
+		if err == nil {
+			err = visit(edges)
 		}
 	}
 	return err

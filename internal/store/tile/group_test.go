@@ -319,3 +319,42 @@ func TestChainsOfSomeLanesAreThoseOfTheirReadings(t *testing.T) {
 		}
 	})
 }
+
+func TestMembersHaveTheSumsOfTheirLanesHoweverFewThoseAre(t *testing.T) {
+	eachCohort(t, func(t *testing.T, r *rand.Rand, c *cohort) {
+		for g, sources := range c.parts(t, r) {
+			for i := 0; i < 10 && g.Entry().Kind == dayfile.Rows; i++ {
+				members, columns, n := make([]Member, 1+r.IntN(3)), slices.Repeat([]int16{-1}, len(sources)), int16(0)
+				var memberOf []int
+				for lane, share := 0, oneOf(r, 1, 10, 30); lane < len(sources); lane++ {
+					if r.IntN(share) == 0 {
+						memberOf, columns[lane], n = append(memberOf, r.IntN(len(members))), n, n+1
+						members[memberOf[n-1]].Lanes.Flip(lane)
+					}
+				}
+				var table Table
+				edges := c.edges(r)
+				table.Reset(max(int(n), 1), edges, Sum, 0)
+				expectNil(t, table.AddGroup(g, columns))
+				expectNil(t, SumMembers(g, members, edges, func(sums *MemberSums) { checkMembers(t, sums, &table, memberOf) }))
+			}
+		}
+	})
+}
+
+// checkMembers compares sums with a table, given the member of each of its columns.
+func checkMembers(t *testing.T, sums *MemberSums, table *Table, memberOf []int) {
+	for bucket := range sums.buckets {
+		for member := range sums.members {
+			readings, sum := sums.At(member, bucket)
+			for column, own := range memberOf {
+				if at := bucket*table.Stride + column; own == member && table.Count[at] > 0 {
+					readings, sum = readings-int64(table.Count[at]), sum.Add(table.Sums.At(at).Neg())
+				}
+			}
+			if readings != 0 || !sameSum(sum, exact.Sum{}) {
+				t.Fatalf("member %d has %d readings too many in bucket %d, or another sum", member, readings, bucket)
+			}
+		}
+	}
+}

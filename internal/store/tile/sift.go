@@ -37,7 +37,7 @@ type sifting struct {
 	// The readings of a lane with few heights are only counted by height. Counts is all 0 between pages.
 	counted  uint64
 	greatest row
-	counts   vector.HeightCounts
+	counts   vector.BeyondCounts
 }
 
 // A lane is counted if its heights are below [vector.FewHeights], and the group has rowsPerHeight for each.
@@ -112,10 +112,9 @@ func (w *sifting) dropBlocks(lanes uint64, shares []int16, rows stretch, furthes
 		t.Tally = vector.Tally{}
 		s.addBlocks(t, furthest, stretch{block, block + 1})
 		var near uint64
-		for lane := s.page.Lanes - 1; lane >= 0 && in == all; lane-- {
-			i := lane % Lanes
-			isNear := ^int32((int64(bounds[i]) - int64(t.Figure[i]*sign)) >> 63)
-			near, dropped[i] = near<<1|uint64(isNear&1), dropped[i]+t.Count[i]&isNear
+		if in == all {
+			near = ^vector.Beyond(&t.Figure, bounds, sign)
+			vector.AddLanes(&dropped, &t.Count, near)
 		}
 		if left := lanes & vector.Above(&t.Count, 0) &^ near; left != 0 {
 			w.kept, w.lanes = append(w.kept, in), append(w.lanes, left)
@@ -140,7 +139,7 @@ func (w *sifting) boundOf(lane int, value float64, sign int32) int32 {
 	return math.MinInt32
 }
 
-// findCounted chooses them among the lanes that are kept, and tells whether those all are.
+// findCounted chooses the counted lanes among those that are kept, with their heights beyond the bounds, and tells whether those all are.
 func (w *sifting) findCounted() (all bool) {
 	var kept uint64
 	for _, lanes := range w.lanes {
@@ -148,6 +147,16 @@ func (w *sifting) findCounted() (all bool) {
 	}
 	w.counted = kept &^ vector.Above(&w.greatest, int32(min(vector.FewHeights-1, w.sheet.rows/rowsPerHeight)))
 	w.counted &= vector.Above(&w.greatest, 0)
+	for lane := range eachLane(w.counted) {
+		from, end := int32(1), w.greatest[lane]+1
+		bound := max(w.bounds[lane], -end)
+		if w.sign > 0 {
+			from = max(from, bound+1)
+		} else {
+			end = -bound
+		}
+		w.counts.Least[lane], w.counts.Sizes[lane] = uint16(from), uint16(max(end-from, 0))
+	}
 	return w.counted == kept
 }
 
@@ -161,16 +170,10 @@ func (w *sifting) countNarrow(lanes uint64, rows stretch) {
 
 func (w *sifting) giveCounts(shares []int16, to Sieve) {
 	for lane := range eachLane(w.counted) {
-		counts, from, end := w.counts.Of(lane), int32(1), w.greatest[lane]+1
-		if bound := max(w.bounds[lane], -end); w.sign > 0 {
-			from = max(from, bound+1)
-		} else {
-			end = -bound
-		}
-		var dropped int32
-		for _, n := range counts[1 : w.greatest[lane]+1] {
-			dropped += n
-		}
+		counts, from, dropped := w.counts.Of(lane)[:w.greatest[lane]+1], int32(w.counts.Least[lane]), w.counts.Outside[lane]
+		_, _, all := vector.Describe(counts[1:])
+		dropped, w.counts.Outside[lane] = dropped+all, 0
+		end := from + int32(w.counts.Sizes[lane])
 		for height := from; height < end; height++ {
 			if n := counts[height]; n > 0 {
 				dropped -= n
@@ -178,7 +181,7 @@ func (w *sifting) giveCounts(shares []int16, to Sieve) {
 			}
 		}
 		to.Drop(shares[lane], int64(dropped))
-		clear(counts)
+		clear(w.counts.Of(lane))
 	}
 }
 
