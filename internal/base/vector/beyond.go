@@ -6,7 +6,7 @@ type BeyondCounts struct {
 	// A lane's range has Sizes heights from Least on, which is above 0. Outside counts readings that HeightCounts lack.
 	Least, Sizes NarrowRow
 	Outside      Row
-	places       [TileRows*Lanes + Lanes]uint16 // among the counts
+	places       [TileRows*Lanes + Lanes]uint16 //nolint:unused // the assembly lists places among the counts here
 }
 
 // firstCounts has the place of each lane's counts.
