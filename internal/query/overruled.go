@@ -28,11 +28,8 @@ type SeriesChoice struct {
 // that label under its own name.
 func (e *Service) OverruledMatchers(ctx context.Context, c SeriesChoice) (indexes []int, _ error) {
 	snapshot := e.Inventory.Current().Counted()
-	if len(c.Matchers) == 0 {
+	if len(c.Matchers) == 0 || !snapshot.MayHaveTargets() {
 		return nil, nil
-	}
-	if targets, err := e.Targets(ctx, c.Asker, snapshot, c.Names, nil); len(targets) == 0 {
-		return nil, err
 	}
 	var plain catalog.Matchers
 	var suspects []int
@@ -46,6 +43,12 @@ func (e *Service) OverruledMatchers(ctx context.Context, c SeriesChoice) (indexe
 		default:
 			plain = append(plain, m)
 		}
+	}
+	if len(suspects) == 0 {
+		return nil, nil
+	}
+	if targets, err := e.Targets(ctx, c.Asker, snapshot, c.Names, nil); len(targets) == 0 {
+		return nil, err
 	}
 	for _, i := range suspects {
 		own, name := c, c.Matchers[i].Name

@@ -268,8 +268,7 @@ func (r *rewriter) withExported(names []string, part parser.Expr) []string {
 // anyTarget tells whether one of the targets that a part selects passes a test.
 func (r *rewriter) anyTarget(part parser.Expr, passes func(catalog.Source) bool) bool {
 	return slices.ContainsFunc(parser.ExtractSelectors(part), func(matchers []*labels.Matcher) bool {
-		s := NewSelector(matchers)
-		targets, err := r.Archive.Targets(r.ctx, r.Asker, r.Inventory.Current(), s.Names, s.Machines)
+		targets, err := r.targetsOf(r.Inventory.Current(), NewSelector(matchers))
 		r.err = cmp.Or(r.err, err)
 		return slices.ContainsFunc(targets, func(in catalog.Selected) bool { return slices.ContainsFunc(in.Sources, passes) })
 	})

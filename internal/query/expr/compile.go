@@ -98,8 +98,8 @@ type compiler struct {
 	*evaluation
 	program
 	// uses counts the leaves that ask each native question.
-	uses          map[string]int
-	selectorCount int
+	uses         map[string]int
+	allSelectors [][]*labels.Matcher
 	// selectors has what is known of each, by its first matcher. Every operator above a selector may ask, and a
 	// regular expression is costly to compile or to select by.
 	selectors map[*labels.Matcher]*compiledSelector
@@ -121,11 +121,13 @@ type compiledSelector struct {
 	Selector
 	// lives is nil until [compiler.livesOf] needs it.
 	lives map[int64][]model.Span
+	// stands is 0 until [compiler.timestamp] needs [compiler.longestStand].
+	stands int64
 }
 
 func (e *evaluation) newCompiler() *compiler {
 	return &compiler{
-		evaluation: e, selectorCount: len(parser.ExtractSelectors(e.Expr)), uses: map[string]int{}, counted: map[parser.Expr]bool{},
+		evaluation: e, allSelectors: parser.ExtractSelectors(e.Expr), uses: map[string]int{}, counted: map[parser.Expr]bool{},
 		selectors: map[*labels.Matcher]*compiledSelector{}, prunings: map[parser.Expr]pruning{},
 		marks: map[parser.Expr]marks{}, keptBack: map[parser.Node]bool{},
 	}
@@ -147,9 +149,9 @@ func (c *compiler) selector(matchers []*labels.Matcher) *compiledSelector {
 func (e *evaluation) compile(holes holeRule) (*program, error) {
 	c := e.newCompiler()
 	c.holes = holes
-	if c.selectorCount > maxSelectors {
+	if len(c.allSelectors) > maxSelectors {
 		return nil, wire.TooLargef("the expression has %d selectors, limit %d: "+
-			"join them with regular expressions, or split it", c.selectorCount, maxSelectors)
+			"join them with regular expressions, or split it", len(c.allSelectors), maxSelectors)
 	}
 	c.checkSummed()
 	c.checkOneName()

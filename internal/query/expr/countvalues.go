@@ -35,7 +35,7 @@ func (c *compiler) labelledByValue(e *parser.Call, s scope) node {
 		return c.fail(wire.Invalidf("count_values cannot set the label %.60q: choose another name, in UTF-8", label))
 	}
 	c.prune(e.Args[0], everyLabel)
-	return c.node(e.Args[0], s).then(func(v vector) (all vector, err error) {
+	return c.columns(e.Args[0], s).then(func(v vector) (all vector, err error) {
 		for i := 0; i < len(v) && err == nil; i++ {
 			all, err = c.appendByValue(all, v[i], label)
 		}
@@ -46,11 +46,19 @@ func (c *compiler) labelledByValue(e *parser.Call, s scope) node {
 // appendByValue appends a series for each value that one has. Where its value is not known, it is an unseen series with that label open.
 func (e *evaluation) appendByValue(all vector, s Series, label string) (vector, error) {
 	const unknown = ""
-	rows, steps := map[string]int{}, len(s.Points)
+	rows, steps := map[string]int{}, s.steps()
 	var digits []byte
-	for step := range s.Points {
-		p := s.Points[step]
-		if p.Presence == bounds.Absent {
+	var p bounds.Point
+	rowsOfUsual := map[float64]int{}
+	for step := range steps {
+		if s.isAbsent(step) {
+			continue
+		}
+		s.get(step, &p)
+		isUsual := s.column != nil && s.column.IsUsual(step)
+		row, found := rowsOfUsual[p.Lower]
+		if isUsual && found {
+			all[row].column.Put(step, &p)
 			continue
 		}
 		digits = digits[:0]
@@ -60,7 +68,7 @@ func (e *evaluation) appendByValue(all vector, s Series, label string) (vector, 
 		} else {
 			p.Presence = bounds.Possible
 		}
-		row, found := rows[string(digits)]
+		row, found = rows[string(digits)]
 		if !found {
 			err := e.reserve(len(all), 1, steps)
 			if err != nil {
@@ -75,6 +83,9 @@ func (e *evaluation) appendByValue(all vector, s Series, label string) (vector, 
 				own.column.SetAbsent()
 			}
 			row, rows[text], all = len(all), len(all), append(all, own)
+		}
+		if isUsual {
+			rowsOfUsual[p.Lower] = row
 		}
 		all[row].put(step, p)
 		if all[row].isUnseen() {

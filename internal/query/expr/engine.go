@@ -216,6 +216,8 @@ type evaluation struct {
 	instancesRepeat, notInParts bool
 	// guessedSeries and countsSeries are for [evaluation.countManySeries].
 	guessedSeries, countsSeries bool
+	// targets is for [evaluation.targetsOf].
+	targets []foundTargets
 	// rider is nil unless a voucher is to come with the parts.
 	rider *rider
 	// answers has what the replicas have given, by the plan of their parts' first leaves.

@@ -97,7 +97,7 @@ func (e *evaluation) selectionIn(snapshot *inventory.Snapshot, s Selector) ([]ca
 	if err != nil {
 		return nil, err
 	}
-	all, err := e.Archive.Targets(e.ctx, e.Asker, snapshot, s.Names, s.Machines)
+	all, err := e.targetsOf(snapshot, s)
 	for _, metric := range snapshot.StreamMetrics(s.Names) {
 		all = append(all, snapshot.Select(metric, machines)...)
 	}

@@ -155,7 +155,7 @@ func (c *compiler) marksOfCall(e *parser.Call, s scope) (m marks) {
 	name := e.Func.Name
 	_, windowed := bounds.WindowFunctionNamed(name)
 	takesEachSeries := windowed && name != bounds.LastTime || bounds.Functions[name] != nil || withScalars[name] != nil
-	if !takesEachSeries && name != "histogram_quantile" && labelSet(e) == "" || e.Func == labelByValue {
+	if !takesEachSeries && name != "histogram_quantile" && name != "timestamp" && labelSet(e) == "" || e.Func == labelByValue {
 		return 0
 	}
 	for _, argument := range e.Args {

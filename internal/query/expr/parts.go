@@ -30,19 +30,21 @@ type part struct {
 
 // order says what the replicas are to evaluate.
 type order struct {
-	// Text is the part, as it was interpreted. HasSeries has [Selector.hasSeries] for each of its selectors.
+	// Text is the part, as it was interpreted. HasSeries has [Selector.hasSeries] for each of its selectors,
+	// and Stands that field of each [compiledSelector].
 	Text      string
 	HasSeries []bool
-	Ending    ending
+	Stands    []int64
+	Ending    ending `json:",omitzero"`
 	// At are the part's instants, and Whole and End those of the request.
 	At, Whole Instants
 	End       int64
 	// IsResult tells that the part is the whole expression, so that too many series are refused for good.
 	IsResult bool
 	// These are as in the part's scope and pruning, and in the request.
-	Tied, Regrouped, Pruned, Repeats, Observed, Ties, MustMatch bool
-	Needed, OpenLabels                                          []string
-	Lookback                                                    int64
+	Tied, Regrouped, Pruned, Repeats, Observed, Ties, MustMatch bool     `json:",omitzero"`
+	Needed, OpenLabels                                          []string `json:",omitzero"`
+	Lookback                                                    int64    `json:",omitzero"`
 }
 
 // ending is what the replicas do with the series of a part. The zero ending sends them.
@@ -90,13 +92,14 @@ func (c *compiler) partOf(e parser.Expr, s scope, end ending) *part {
 		Tied: s.tied, Regrouped: s.regrouped, Pruned: how.pruned, Repeats: how.repeats, Needed: how.needed,
 		Observed: c.holes == ignoreHoles, Ties: c.Ties, MustMatch: c.MustMatch, OpenLabels: c.OpenLabels, Lookback: c.Lookback,
 	}}
-	for _, matchers := range parser.ExtractSelectors(e) {
-		p.order.HasSeries = append(p.order.HasSeries, c.selector(matchers).hasSeries())
-	}
 	first, own := len(c.leaves), s
 	own.when, c.inPart = wholeScope.when, true
 	c.plainNode(e, own) // for its leaves and its refusals
 	c.inPart = false
+	for _, matchers := range parser.ExtractSelectors(e) {
+		own := c.selector(matchers)
+		p.order.HasSeries, p.order.Stands = append(p.order.HasSeries, own.hasSeries()), append(p.order.Stands, own.stands)
+	}
 	for _, l := range c.leaves[first:] {
 		if l.plan != nil {
 			p.leaves = append(p.leaves, new(*l))

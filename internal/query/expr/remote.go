@@ -43,7 +43,7 @@ func NewProgram(ctx context.Context, text []byte, team *points.Team) (points.Pro
 		return nil, err
 	}
 	r.parsed, err = Parse(ctx, r.Text)
-	if wire.HasCode(err, wire.CodeInvalid) || err == nil && len(parser.ExtractSelectors(r.parsed)) != len(r.HasSeries) {
+	if wire.HasCode(err, wire.CodeInvalid) || err == nil && len(parser.ExtractSelectors(r.parsed)) != len(r.HasSeries) || len(r.Stands) != len(r.HasSeries) {
 		return nil, query.NotInParts("its text is refused") // the labels that Lacuna adds may have made it too long
 	}
 	if r.Observed {
@@ -79,7 +79,7 @@ func (r *remote) newRunner() (*runner, error) {
 	for i, matchers := range parser.ExtractSelectors(r.parsed) {
 		s := NewSelector(matchers)
 		s.toldOfSeries = r.HasSeries[i]
-		c.selectors[matchers[0]] = &compiledSelector{Selector: s}
+		c.selectors[matchers[0]] = &compiledSelector{Selector: s, stands: r.Stands[i]}
 	}
 	c.pruneTo(r.parsed, pruning{r.Pruned, r.Needed, r.Repeats})
 	whole := wholeScope

@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -72,7 +71,12 @@ func (s Selector) Metric() string {
 }
 
 // name returns its metric, or else its matchers for those.
-func (s Selector) name() string { return cmp.Or(s.Metric(), s.Names.String()) }
+func (s Selector) name() string {
+	if s.Metric() != "" {
+		return s.Metric()
+	}
+	return s.Names.String()
+}
 
 // Variants returns those that an expression chooses, by its first selector with a matcher on [VariantLabel].
 // What is not in the result's unit must be asked for, since a threshold would be applied to it too.

@@ -15,20 +15,28 @@ import (
 func (c *compiler) timestamp(operand parser.Expr, clock node, s scope) node {
 	selector, isSelector := Unwrap(operand).(*parser.VectorSelector)
 	if !isSelector {
-		return c.pointwise(c.node(operand, s), []node{clock}, pointFunction{single: func(p, now, _ bounds.Point) bounds.Point { return p.At(now.Lower) }})
+		return c.pointwise(c.columns(operand, s), []node{clock}, pointFunction{single: func(p, now, _ bounds.Point) bounds.Point { return p.At(now.Lower) }})
 	}
-	if c.Inventory.Current().Features < placement.DatedFeatures {
-		return c.fail(unsupported("during an upgrade, the function timestamp of a selector", "ask again once every node is upgraded"))
-	}
-	window := c.Lookback
-	if window == 0 { // a reading may lie anywhere in its slot, and count until its hold has passed
-		c.fail(c.eachSource(c.selector(selector.LabelMatchers).Selector, func(source *catalog.Source) {
-			window = max(window, source.Period+Interval(source))
-		}))
-		c.assumed = append(c.assumed, fmt.Sprint(window))
+	own := c.selector(selector.LabelMatchers)
+	if c.team == nil {
+		own.stands = c.longestStand(own.Selector)
 	}
 	latest := &parser.Call{Func: parser.Functions[bounds.LastTime], Args: parser.Expressions{
-		&parser.MatrixSelector{VectorSelector: selector, Range: time.Duration(max(window, 1)) * time.Millisecond},
+		&parser.MatrixSelector{VectorSelector: selector, Range: time.Duration(max(own.stands, 1)) * time.Millisecond},
 	}}
-	return c.node(&parser.BinaryExpr{Op: parser.LAND, LHS: latest, RHS: selector, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany}}, s)
+	return c.columns(&parser.BinaryExpr{Op: parser.LAND, LHS: latest, RHS: selector, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany}}, s)
+}
+
+// longestStand returns how long after its time a reading may still be the one that a selector stands at.
+func (c *compiler) longestStand(s Selector) (longest int64) {
+	if c.Inventory.Current().Features < placement.DatedFeatures {
+		c.fail(unsupported("during an upgrade, the function timestamp of a selector", "ask again once every node is upgraded"))
+	}
+	if c.Lookback != 0 {
+		return c.Lookback
+	}
+	// A reading may lie anywhere in its slot, and count until its hold has passed.
+	c.fail(c.eachSource(s, func(source *catalog.Source) { longest = max(longest, source.Period+Interval(source)) }))
+	c.assumed = append(c.assumed, fmt.Sprint(longest))
+	return longest
 }

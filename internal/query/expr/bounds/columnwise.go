@@ -136,17 +136,31 @@ func (c *Column) Map(quick Quick, scalars []*Column, single func(p Point, step i
 	if slices.ContainsFunc(scalars, func(scalar *Column) bool { return scalar.lost }) {
 		quick = nil
 	}
-	numbers := [2]float64{1, 1}
+	var firsts, seconds []float64
+	if len(scalars) > 0 {
+		firsts = scalars[0].values
+	}
+	if len(scalars) > 1 {
+		seconds = scalars[1].values
+	}
 	for step, v := range c.values {
-		for i, scalar := range scalars {
-			numbers[i] = scalar.values[step]
+		a, b := 1.0, 1.0
+		if step < len(firsts) {
+			a = firsts[step]
 		}
-		if quick != nil && v+numbers[0]+numbers[1] == v+numbers[0]+numbers[1] {
+		if step < len(seconds) {
+			b = seconds[step]
+		}
+		if quick != nil && v+a+b == v+a+b {
 			least, most := v, v
 			if c.lost {
 				least, most = c.least[step], c.most[step]
 			}
-			v, least, most = quick(v, least, most, numbers[0], numbers[1])
+			v, least, most = quick(v, least, most, a, b)
+			if !c.lost && least == most && isUsualValue(v) {
+				c.values[step] = v
+				continue
+			}
 			if c.putUsual(step, v, least, most) {
 				continue
 			}

@@ -10,12 +10,17 @@ import (
 
 // This file has the rises and steps of a window's exact samples. Those of a subquery may lie anywhere within their widest bounds.
 
-// exactPoints returns those that the samples were taken from, if any point has lost something.
+// exactPoints returns those that the samples were taken from, if any point has lost something. They must not be changed.
 func (w *Window) exactPoints() []Point {
 	if !anyLost(w.Points) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(w.Points), func(p Point) bool { return !p.exact() })
+	for i := range w.Points {
+		if !w.Points[i].exact() {
+			return slices.DeleteFunc(slices.Clone(w.Points), func(p Point) bool { return !p.exact() })
+		}
+	}
+	return w.Points
 }
 
 // risen returns a counter's change from its first sample to its last, with its value before each reset.

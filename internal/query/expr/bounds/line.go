@@ -35,3 +35,6 @@ func fit(d *gist.Gist) line {
 const tiniestNormal = 0x1p-1022
 
 func (l line) point() Point { return Exactly(l.slope).losing(l.lost, l.lost) }
+
+// since returns how many seconds after the mean time a sample lies, given its milliseconds after the first.
+func (l line) since(ms int64) float64 { return (float64(ms) - l.meanTime) / 1000 }

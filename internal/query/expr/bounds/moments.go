@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
@@ -79,7 +80,7 @@ func slideSpread(squared bool) slider {
 			for _, d := range s.digits[m.newFrom:m.newTo] {
 				sum, squares = sum+d, squares.plus(wideProduct(d, d))
 			}
-			n, half := c.samples(), (s.peaks[0].Of(int(c.first), int(c.last)+1)-s.peaks[1].Of(int(c.first), int(c.last)+1))/2
+			n := c.samples()
 			if n > min((1<<63-1)/s.greatestDigits, 1<<26) {
 				s.leave(c)
 				continue
@@ -94,13 +95,29 @@ func slideSpread(squared bool) slider {
 			switch {
 			case isExact && isRound(v):
 				points.PutExactly(int(c.step), v)
-			case deviation < float64(0.999*half)-math.Abs(values[c.first])*fewRoundings:
+			case s.liesWithinRange(deviation, c, values):
 				points.putLosing(int(c.step), v, v*fewRoundings+math.SmallestNonzeroFloat64)
 			default: // an answer with doubts may have been bounded by half the range, which a Caller does not pass
 				s.leave(c)
 			}
 		}
 	}
+}
+
+// liesWithinRange tells whether a deviation is clearly less than half the range of a cut's values. Its two ends often show that.
+func (s *Sweep) liesWithinRange(deviation float64, c *cut, values []float64) bool {
+	const fewValues = 256 // of which the extremes are found sooner than a summit has moved
+	first := values[c.first]
+	isWithin := func(least, greatest float64) bool {
+		return deviation < float64(0.999*((greatest-least)/2))-math.Abs(first)*fewRoundings
+	}
+	switch {
+	case isWithin(min(first, values[c.last]), max(first, values[c.last])):
+		return true
+	case c.samples() <= fewValues:
+		return isWithin(vector.Extremes(values[c.first : c.last+1]))
+	}
+	return isWithin(s.peaks[1].Of(int(c.first), int(c.last)+1), s.peaks[0].Of(int(c.first), int(c.last)+1))
 }
 
 // lineSums are the sums for a line of least squares. X is a sample's milliseconds after the series' first, and Y its digits.

@@ -277,8 +277,8 @@ func (r *exactRank) below(least, next float64) float64 {
 	return max(least, plus(times(Exactly(least), r.rest), times(Exactly(next), r.weight)).widest().Lower)
 }
 
-// in is the quantile of exact values, which are sorted around the share's rank. The share is from 0 to 1.
-func (q *quantilePlace) in(sorted []float64, share float64) Point {
+// in is the quantile of exact values. They and each of their widest bounds are sorted around the share's rank. The share is from 0 to 1.
+func (q *quantilePlace) in(sorted, least, most []float64, share float64) Point {
 	last := len(sorted) - 1
 	if share != q.share || len(sorted) != q.count {
 		*q = quantilePlace{share: share, count: len(sorted)}
@@ -286,7 +286,7 @@ func (q *quantilePlace) in(sorted []float64, share float64) Point {
 	}
 	plain := int(float64(share * float64(last)))
 	around := [...]float64{
-		sorted[q.lower.index], sorted[q.lower.next()], sorted[last-q.upper.index], sorted[last-q.upper.next()], sorted[plain], sorted[min(plain+1, last)],
+		least[q.lower.index], least[q.lower.next()], most[last-q.upper.index], most[last-q.upper.next()], sorted[plain], sorted[min(plain+1, last)],
 	}
 	if around != q.neighbours || q.result.Presence == Absent {
 		wide := Point{Lower: q.lower.below(around[0], around[1]), Upper: -q.upper.below(-around[2], -around[3])}

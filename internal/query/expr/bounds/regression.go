@@ -25,14 +25,10 @@ func (w *doubtful) regression(points []Point, predicts bool) Point {
 	}
 	line := w.caller.fit(w.Window)
 	c := cloud{known: float64(w.count()), slope: line.slope, spread: line.spread, boxes: w.caller.boxes[:0]}
-	since := func(time int64) float64 { return (float64(time-w.Samples[0].T) - line.meanTime) / 1000 }
+	since := func(time int64) float64 { return line.since(time - w.Samples[0].T) }
 	leverage := func(about float64) (l tilting) {
-		for i, p := range points {
-			if arm := since(w.Samples[i].T) - about; arm > 0 {
-				l = tilting{l.down + float64(arm*p.lostBelow()), l.up + float64(arm*p.lostAbove())}
-			} else {
-				l = tilting{l.down - float64(arm*p.lostAbove()), l.up - float64(arm*p.lostBelow())}
-			}
+		for i := range points {
+			l.add(since(w.Samples[i].T)-about, points[i].lostBelow(), points[i].lostAbove())
 		}
 		return l
 	}
@@ -60,13 +56,10 @@ func (w *doubtful) regression(points []Point, predicts bool) Point {
 	// A reading may meet a bound, so each leaves room for the rounding of the answer that has it.
 	room := 16 * answersLeft(w.Missing, int(c.all.count)) * (float64(w.all.magnitude()*fewRoundings) + tiniestNormal)
 	tilt := max(room*(c.known+c.all.count)/seconds(w.Samples[len(w.Samples)-1].T-w.Samples[0].T), line.lost)
-	least := c.leastSlope()
-	c.flip()
-	slope := w.all.within(least-tilt, tilt-c.leastSlope(), false)
+	slope := c.slopes(w.all, tilt)
 	if !predicts {
 		return slope
 	}
-	c.flip()
 	room += float64((c.known + c.all.count) * (w.all.Upper - w.all.Lower) * 0x1p-52) // what the sum for the mean loses
 	mean := Add(w.all.within(line.mean-below-room, line.mean+above+room, false), moved(c.all.lower+below, c.all.upper-above))
 	way := Add(Sub(Exactly(since(w.To)), moved(c.all.from, c.all.to)), w.parameter)
@@ -75,6 +68,15 @@ func (w *doubtful) regression(points []Point, predicts bool) Point {
 
 // tilting is what the exact samples' losses can take from Σ dt·dv about some time, and add to it.
 type tilting struct{ down, up float64 }
+
+// add adds a sample that lies so many seconds after that time, and has lost so much either way.
+func (l *tilting) add(arm, below, above float64) {
+	if arm > 0 {
+		*l = tilting{l.down + float64(arm*below), l.up + float64(arm*above)}
+	} else {
+		*l = tilting{l.down - float64(arm*above), l.up - float64(arm*below)}
+	}
+}
 
 // box has up to count samples. Its seconds and values count from the means of the exact ones.
 type box struct {
@@ -88,6 +90,14 @@ type cloud struct {
 	boxes                []box
 	all                  box
 	lost                 tilting
+}
+
+// slopes returns a point with the least and the greatest slope for its bounds, and some room on each side.
+func (c *cloud) slopes(p Point, room float64) Point {
+	least := c.leastSlope()
+	c.flip()
+	defer c.flip()
+	return p.within(least-room, room-c.leastSlope(), false)
 }
 
 // flip negates the values.

@@ -43,7 +43,12 @@ func (p Point) lostBelow() float64 {
 	return 0
 }
 
-func (p Point) lostAbove() float64 { return Neg(p).lostBelow() }
+func (p Point) lostAbove() float64 {
+	if p.lost && p.most > p.Upper {
+		return addUp(-p.Upper, p.most)
+	}
+	return 0
+}
 
 func (p Point) losing(below, above float64) Point {
 	p.lost = false

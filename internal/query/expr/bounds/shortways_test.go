@@ -103,3 +103,48 @@ func TestAWindowWithHolesGivesWhatItsSlotsDoOneByOne(t *testing.T) {
 		}
 	}
 }
+
+// A caller gives a deviation or a quantile by the same code as a sweep, so each is held against the caller's way for any points too.
+func TestSlidingThroughRoundedPointsGivesWhatTheWayForAnyPointsDoes(t *testing.T) {
+	for _, name := range []string{"quantile_over_time", "deriv", "stddev_over_time", "stdvar_over_time"} {
+		f, _ := WindowFunctionNamed(name)
+		plain, random, caller, slid := f, rand.New(rand.NewPCG(9, 10)), NewCaller(), 0
+		plain.slideRounded = nil
+		for round := range 200 {
+			times, inner := make([]int64, 60), make([]Point, 60)
+			for i := range inner {
+				times[i], inner[i] = int64(i+1)*1000, over(Exactly(float64(random.IntN(1+round)-round/4)), Exactly([]float64{3, 7, 10}[round%3]))
+				if round%5 == 0 {
+					inner[i] = minus(plus(inner[i], Exactly(100)), Exactly(100))
+				}
+			}
+			length, share := 1+random.IntN(20), Exactly(float64(random.IntN(21))/20)
+			if name != "quantile_over_time" {
+				share = Exactly(0)
+			}
+			grid := &model.Grid{Span: model.Span{From: 1, To: model.Forever}, Step: 500 << (round % 4), Width: 1000 * int64(length), Buckets: 10}
+			sweep, points := Sweep{Parameter: slices.Repeat([]Point{share}, 10)}, new(Column)
+			var samples exact.Figures
+			points.Reset(10)
+			sweep.SetTimes(f, grid, 0, grid.Buckets, times, nil)
+			lost := packed(inner).Samples(&samples, new([]int64), new([]model.Hole), 1000, 1000)
+			left := sweep.ApplyToFigures(samples, lost, points)
+			for step, got := range spreadOut(points) {
+				if slices.Contains(left, int32(step)) || got.Presence == Absent {
+					continue
+				}
+				window := subquery(inner[grid.Bucket(step).From/1000:][:length])
+				want := caller.Call(plain, window, share)
+				isClose := areClose(got.Lower, want.Lower) || got.least <= want.Lower && want.Lower <= got.most
+				isNoWider := got.most-got.least <= 1.25*(want.most-want.least)
+				if !areSame(got, caller.Call(f, window, share)) || !areSame(got, want) && (name[:3] != "std" || !isClose || !isNoWider) {
+					t.Fatalf("%s of %v is %v, want %v", name, window.Points, got, want)
+				}
+				slid++
+			}
+		}
+		if slid < 800 {
+			t.Errorf("%s gave only %d points", name, slid)
+		}
+	}
+}

@@ -190,7 +190,7 @@ func (s *Sweep) slideQuantile(values []float64, points *Column) {
 			s.terms = exchange(s.terms, values[m.goneFrom:m.goneTo], values[m.newFrom:m.newTo])
 		}
 		if ok && share >= 0 && share <= 1 {
-			points.Put(int(c.step), new(place.in(s.terms, share)))
+			points.Put(int(c.step), new(place.in(s.terms, s.terms, s.terms, share)))
 		} else {
 			s.leave(c)
 		}

@@ -182,34 +182,40 @@ func spreadRoom(bound, size float64, count int) float64 {
 func (p Point) spreadWithin(wide, all Point, size float64, count, doubts int, squared bool) Point {
 	left := answersLeft(p.Missing, doubts)
 	wide = wide.losingAboveZero(spreadRoom(wide.Lower, size, count)*left, spreadRoom(wide.Upper, size, count)*left).widest()
-	wide.Upper = min(wide.Upper, over(minus(Exactly(all.Upper), Exactly(all.Lower)), Exactly(2)).widest().Upper)
+	if !(wide.Upper < float64(0.499*(all.Upper-all.Lower))-float64(all.magnitude()*fewRoundings)) { // no deviation is over half the range
+		wide.Upper = min(wide.Upper, over(minus(Exactly(all.Upper), Exactly(all.Lower)), Exactly(2)).widest().Upper)
+	}
 	if squared {
 		wide = times(wide, wide)
 	}
 	return p.confinedTo(wide)
 }
 
-// spread is the variance, or else the deviation, of at least one point. It leaves a result that may be exact, and points whose
-// losses the room for its arithmetic does not cover.
+// spread is [spreadOf] for at least one point.
 func (u *usualPoints) spread(squared bool) (_ Point, isDone bool) {
-	all, n := u.hull(), len(u.values)
+	all := u.hull()
 	if all.isPlain() {
 		return Exactly(0), true
 	}
-	_, squares := scatterOf(u.values)
+	return spreadOf(u.values, all, u.loss(all.magnitude()), squared)
+}
+
+// spreadOf is the variance, or else the deviation, of some values, given their hull and twice the most that any has lost. It leaves a
+// result that may be exact, and values whose losses the room for its arithmetic does not cover.
+func spreadOf(values []float64, all Point, loss float64, squared bool) (_ Point, isDone bool) {
+	n := len(values)
+	_, squares := scatterOf(values)
 	r, deviation := Exactly(squares/float64(n)), math.Sqrt(squares/float64(n))
 	if !squared {
 		r = Exactly(deviation)
 	}
-	size := inf
-	for _, v := range u.values {
-		if math.Abs(v) < size {
-			size = math.Abs(v)
-		}
+	size := min(math.Abs(all.Lower), math.Abs(all.Upper))
+	for i := 0; all.Lower < 0 && all.Upper > 0 && i < n; i++ {
+		size = min(size, math.Abs(values[i]))
 	}
 	// With four points or more, the arithmetic needs under half of its room.
-	isCovered := u.reach == 0 || n >= 4 && u.loss(all.magnitude())/2 <= spreadRoom(deviation, size, n)/2
-	if !isCovered || r.isRound() && all.magnitude() < 0x1p23 && u.reach == 0 {
+	isCovered := loss == 0 || n >= 4 && loss <= spreadRoom(deviation, size, n)
+	if !isCovered || r.isRound() && all.magnitude() < 0x1p23 && loss == 0 {
 		return r, false
 	}
 	return r.spreadWithin(Exactly(deviation), all.widest(), size, n, 0, squared), true

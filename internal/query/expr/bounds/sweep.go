@@ -34,6 +34,8 @@ type Sweep struct {
 	// divisors has the divisors of the steps whose points are quotients, and large the points that are not.
 	divisors Column
 	large    []largeSum
+	// sorted is for [Sweep.roundedQuantile].
+	sorted [3][]float64
 	// operands are for [Sweep.applyFloats].
 	operands [3]Column
 	peaks    [2]vector.Summit
@@ -156,13 +158,18 @@ func (s *Sweep) ApplyToFigures(f exact.Figures, lost bool, points *Column) (left
 	values, least, most := f.Values, f.Least, f.Most
 	rises := s.function.slide != nil && s.function.carry != nil // with each of its samples, so it can take each column by itself
 	switch {
-	case !areOrdinary(values) || lost && (!rises || !areOrdinary(least) || !areOrdinary(most)):
+	case !areOrdinary(values) || lost && (!rises && s.function.slideRounded == nil || !areOrdinary(least) || !areOrdinary(most)):
 		s.left = append(s.left[:0], s.doubted...)
 		s.leaveAll()
 		slices.Sort(s.left)
 		return s.left
 	case !lost || len(s.cuts) == 0:
 		return s.Apply(values, points, nil)
+	case !rises:
+		s.left = append(s.left[:0], s.doubted...)
+		s.function.slideRounded(s, f, points)
+		slices.Sort(s.left)
+		return s.left
 	}
 	s.Apply(values, points, nil)
 	for i, bounds := range [...][]float64{least, most} {

@@ -17,12 +17,31 @@ type totals struct {
 	// least and most are in use only once a column has lost something.
 	values, least, most exact.Sums
 	lost                bool
+	// Many groups have one series. So the first column is only kept, and is added once something needs the sums.
+	first Column
+	// isSole tells that the totals have no other column, and isPending that the sums lack it.
+	isSole, isPending, isUsed bool
 }
 
 func (t *totals) reset(steps int) {
 	t.counts, t.lost = buffers.Sized(t.counts, steps), false
 	clear(t.counts)
 	t.values.Reset(steps)
+	t.isSole, t.isPending, t.isUsed = false, false, false
+}
+
+// settle adds the first column to the sums.
+func (t *totals) settle() {
+	if t.isPending {
+		t.isPending = false
+		t.addNow(t.first.figures(0, t.first.Len()), t.first.lost)
+	}
+}
+
+// beginMore comes before the sums get anything but their first column.
+func (t *totals) beginMore() {
+	t.settle()
+	t.isSole, t.isUsed = false, true
 }
 
 func (t *totals) beginLosses() {
@@ -38,6 +57,21 @@ func (t *totals) beginLosses() {
 func (t *totals) count(f exact.Figures) { vector.CountNumbers(t.counts, f.Values) }
 
 func (t *totals) add(f exact.Figures, lost bool) {
+	if t.isUsed {
+		t.beginMore()
+		t.addNow(f, lost)
+		return
+	}
+	t.first, t.isSole, t.isPending, t.isUsed = ColumnIn(buffers.Sized(t.first.values, ColumnFloats*len(f.Values))), true, true, true
+	t.first.lost = lost
+	copy(t.first.values, f.Values)
+	if lost {
+		copy(t.first.least, f.Least)
+		copy(t.first.most, f.Most)
+	}
+}
+
+func (t *totals) addNow(f exact.Figures, lost bool) {
 	if lost {
 		t.beginLosses()
 	}
@@ -61,6 +95,8 @@ func (t *totals) widest() (least, most *exact.Sums) {
 }
 
 func (t *totals) join(o *totals) {
+	t.beginMore()
+	o.settle()
 	for i, n := range o.counts {
 		t.counts[i] += n
 	}
@@ -81,6 +117,7 @@ func (t *totals) addTo(tally *Tally, step int) {
 	if count == 0 {
 		return
 	}
+	t.settle()
 	sum := t.values.At(step)
 	least, most := sum, sum
 	if t.lost {
@@ -104,6 +141,10 @@ func (t *totals) finish(p *Point, name string, step int) {
 	case "avg":
 		per = int64(t.counts[step])
 	}
+	if t.isSole {
+		t.first.Get(step, p)
+		return
+	}
 	v, side := t.values.Figure(step, per)
 	least, below, most, above := v, side, v, side
 	if t.lost {
@@ -120,6 +161,7 @@ func (t *totals) finish(p *Point, name string, step int) {
 }
 
 func (t *totals) append(b []byte, withSums bool) []byte {
+	t.settle()
 	b = slices.Grow(b, 4*len(t.counts))
 	for _, n := range t.counts {
 		b = binary.LittleEndian.AppendUint32(b, uint32(n))
@@ -135,6 +177,7 @@ func (t *totals) append(b []byte, withSums bool) []byte {
 
 // receive joins what append has written for so many steps, from one of those on. With sums it takes them all.
 func (t *totals) receive(r *codec.Reader, steps, first int, withSums bool) {
+	t.beginMore()
 	counts := r.Bytes(4 * steps)
 	for i := 0; i < len(t.counts) && r.Err() == nil; i++ {
 		t.counts[i] += int32(binary.LittleEndian.Uint32(counts[4*(first+i):]))

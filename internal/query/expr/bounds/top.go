@@ -119,17 +119,30 @@ func (l *leaders) add(r rank) {
 	if l.full && l.order(r, l.held[l.n-1]) > 0 {
 		return
 	}
-	if l.held = append(l.held, r); len(l.held) >= 2*l.n+16 {
-		l.last()
+	l.held = append(l.held, r)
+	if l.n > fewLeaders {
+		if len(l.held) >= 2*l.n+16 {
+			l.last()
+		}
+		return
 	}
+	for i := len(l.held) - 1; i > 0 && l.order(r, l.held[i-1]) < 0; i-- {
+		l.held[i], l.held[i-1] = l.held[i-1], r
+	}
+	l.held, l.full = l.held[:min(len(l.held), l.n)], len(l.held) >= l.n
 }
+
+// fewLeaders is how many are kept in order all the while.
+const fewLeaders = 24
 
 // last returns the nth rank, if there are so many.
 func (l *leaders) last() (rank, bool) {
 	if l.full = len(l.held) >= l.n; !l.full {
 		return rank{}, false
 	}
-	slices.SortFunc(l.held, l.order)
+	if l.n > fewLeaders {
+		slices.SortFunc(l.held, l.order)
+	}
 	l.held = l.held[:l.n]
 	return l.held[l.n-1], true
 }

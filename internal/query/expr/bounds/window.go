@@ -74,6 +74,8 @@ type WindowFunction struct {
 	carry carrier
 	// slide is how a [Sweep] gives the function, unless that is a change or a slope.
 	slide slider
+	// slideRounded, if not nil, is that for the points of a subquery which have lost something.
+	slideRounded roundedSlider
 	// onlySlides tells that sliding may round otherwise than Prometheus's code does, so a [Caller] slides through a single window too.
 	onlySlides bool
 }
@@ -108,9 +110,9 @@ var windowFunctions = map[string]WindowFunction{
 	"present_over_time":  {fewest: 1, bound: unordered(group), slide: pickPresence},
 	"min_over_time":      {fewest: 1, bound: extreme(least), carry: carryBy(least), slide: slidePeak(true)},
 	"max_over_time":      {fewest: 1, bound: extreme(greatest), carry: carryBy(greatest), slide: slidePeak(false)},
-	"stddev_over_time":   {fewest: 1, bound: unordered(deviation), slide: slideSpread(false), onlySlides: true},
-	"stdvar_over_time":   {fewest: 1, bound: unordered(variance), slide: slideSpread(true), onlySlides: true},
-	"quantile_over_time": {fewest: 1, bound: (*doubtful).quantile, slide: (*Sweep).slideQuantile, onlySlides: true},
+	"stddev_over_time":   {fewest: 1, bound: unordered(deviation), slide: slideSpread(false), slideRounded: roundedSpread(false), onlySlides: true},
+	"stdvar_over_time":   {fewest: 1, bound: unordered(variance), slide: slideSpread(true), slideRounded: roundedSpread(true), onlySlides: true},
+	"quantile_over_time": {fewest: 1, bound: (*doubtful).quantile, slide: (*Sweep).slideQuantile, slideRounded: (*Sweep).roundedQuantile, onlySlides: true},
 
 	"first_over_time": {fewest: 1, bound: (*doubtful).first, carry: carryBy(firstOf), slide: pickFirst},
 	"last_over_time":  {fewest: 1, bound: (*doubtful).last, carry: carryBy(lastOf), slide: pickLast},
@@ -124,7 +126,7 @@ var windowFunctions = map[string]WindowFunction{
 	"idelta":   {fewest: 2, bound: (*doubtful).instantDelta, Gist: gist.LastTwo, carry: carryBy(lastChangeOf)},
 	"irate":    {fewest: 2, bound: (*doubtful).instantRate, Gist: gist.LastTwo},
 
-	"deriv":          {fewest: 2, bound: (*doubtful).slope, Gist: gist.Line},
+	"deriv":          {fewest: 2, bound: (*doubtful).slope, Gist: gist.Line, slideRounded: (*Sweep).roundedSlope},
 	"predict_linear": {fewest: 2, bound: (*doubtful).prediction, slide: (*Sweep).slidePrediction, onlySlides: true},
 }
 
@@ -132,20 +134,21 @@ func seconds(ms int64) float64 { return float64(ms) / 1000 }
 
 // Caller calls window functions. It holds their scratch memory, so each goroutine needs its own.
 type Caller struct {
-	helper    promql.EvalNodeHelper
-	selector  parser.MatrixSelector
-	arguments parser.Expressions
-	parameter []promql.Vector
-	matrix    promql.Matrix
-	values    []float64
-	times     []int64
-	boxes     []box
-	points    []Point
-	spelled   []Point
-	doubtful  doubtful
-	sweep     Sweep
-	ranking   ranking
-	result    Column
+	helper      promql.EvalNodeHelper
+	selector    parser.MatrixSelector
+	arguments   parser.Expressions
+	parameter   []promql.Vector
+	matrix      promql.Matrix
+	values      []float64
+	least, most []float64
+	times       []int64
+	boxes       []box
+	points      []Point
+	spelled     []Point
+	doubtful    doubtful
+	sweep       Sweep
+	ranking     ranking
+	result      Column
 }
 
 // NewCaller returns a Caller.
@@ -192,7 +195,8 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 
 // slide gives the function of a window as a [Sweep] does, if that can.
 func (c *Caller) slide(f WindowFunction, w *Window, parameter Point) (_ Point, done bool) {
-	if len(w.Doubts) > 0 || anyLost(w.Points) {
+	lost := anyLost(w.Points)
+	if len(w.Doubts) > 0 || lost && f.slideRounded == nil {
 		return Point{}, false
 	}
 	missing, s := w.Missing+parameter.Missing, &c.sweep
@@ -202,7 +206,15 @@ func (c *Caller) slide(f WindowFunction, w *Window, parameter Point) (_ Point, d
 	s.Parameter = append(s.Parameter[:0], parameter)
 	length := w.To - w.From
 	s.SetTimes(f, &model.Grid{Span: model.Span{From: w.From + 1, To: w.To + 1}, Step: length, Width: length, Buckets: 1}, 0, 1, c.times, nil)
-	done = len(s.Apply(c.values, &c.result, nil)) == 0 && !c.result.IsAbsent(0)
+	samples := exact.Figures{Values: c.values, Least: c.least[:0], Most: c.most[:0]}
+	for i := 0; lost && i < len(w.Points); i++ {
+		if w.Points[i].exact() {
+			least, most := w.Points[i].widestBounds()
+			samples.Least, samples.Most = append(samples.Least, least), append(samples.Most, most)
+		}
+	}
+	c.least, c.most = samples.Least, samples.Most
+	done = len(s.ApplyToFigures(samples, lost, &c.result)) == 0 && !c.result.IsAbsent(0)
 	r := c.result.At(0)
 	r.Missing = missing
 	return r, done
@@ -524,7 +536,7 @@ func (w *doubtful) steps(name string, kind gist.Kind, each float64) Point {
 		fewest, most = 0, inf // NaN between two samples hides a reset
 	case len(points) > 0:
 		if w.Ties {
-			points = slices.CompactFunc(points, Ties)
+			points = slices.CompactFunc(slices.Clone(points), Ties)
 		}
 		fewest, most = stepsOf(points, kind)
 	case w.gist.Count == 0:
