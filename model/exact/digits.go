@@ -25,6 +25,35 @@ func Scaled(digits int64, places int, times, over int64) (_ Sum, whole bool) {
 	return s.signed(digits < 0), left == 0
 }
 
+// Scaler is [Scaled] for many digits with the same other arguments. It takes one division for each, where that takes three in a row.
+type Scaler struct {
+	// each is what a digit of 1 gives, and rest is how many parts in over are cut from that.
+	each       Sum
+	rest, over uint64
+}
+
+// NewScaler takes the arguments of [Scaled].
+func NewScaler(places int, times, over int64) Scaler {
+	each, _ := Scaled(1, places, times, over)
+	// What was divided has 64 zeros for its lowest word, and the rest is less than over.
+	return Scaler{each, -(each.low * uint64(over)), uint64(over)}
+}
+
+// AddTo adds what [Scaled] makes of some digits to a sum, and tells whether that is whole.
+func (f *Scaler) AddTo(sum *Sum, digits int64) (whole bool) {
+	size := uint64(max(digits, -digits))
+	high, low := bits.Mul64(size, f.rest)
+	more, left := bits.Div64(high, low, f.over)
+	over, low := bits.Mul64(f.each.low, size)
+	further, middle := bits.Mul64(f.each.middle, size)
+	term := Sum{low: low, middle: middle, high: f.each.high * size}.plus(Sum{low: more, middle: over, high: further}).signed(digits < 0)
+	sum.addWords(term.low, term.middle, term.high)
+	return left == 0
+}
+
+// AddUnits adds so many times [Unit] in place, which must not be negative.
+func (s *Sum) AddUnits(n int32) { s.addWords(uint64(n), 0, 0) }
+
 // nearestWhole returns the whole number that is nearest to a value below 2⁵¹ in size.
 func nearestWhole(v float64) int64 {
 	const noFraction = 0x1.8p52

@@ -49,3 +49,17 @@ func TestAValueIsShortJustIfSomeDecimalRoundsToIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAScalerAddsWhatScaledGives(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20_000 {
+		over := 1 + random.Int64N(1<<random.IntN(51))
+		places, times, digits := random.IntN(MaxPlaces+1), random.Int64N(min(over, 1<<40)<<16), random.Int64()>>random.IntN(64)*(1-2*random.Int64N(2))
+		want, isWhole := Scaled(digits, places, times, over)
+		var got Sum
+		scaler := NewScaler(places, times, over)
+		if scaler.AddTo(&got, digits) != isWhole || got != want {
+			t.Fatalf("%d with %d places times %d over %d is %v, want %v", digits, places, times, over, got, want)
+		}
+	}
+}

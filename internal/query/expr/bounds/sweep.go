@@ -52,6 +52,8 @@ type cut struct {
 	most int64
 }
 
+func (c *cut) scalesLike(o *cut) bool { return c.times == o.times && c.over == o.over }
+
 func (c *cut) samples() int64 { return int64(c.last-c.first) + 1 }
 
 // AddsUp tells whether a [Sweep] can add the function to tallies, without a point for each series.
@@ -74,33 +76,42 @@ func (s *Sweep) SetTimes(f WindowFunction, grid *model.Grid, fromStep, toStep in
 	s.Flush()
 	s.function, s.grid, s.times, s.doubted, s.hasOdd, s.covered = f, *grid, times, s.doubted[:0], false, 0
 	cuts, n := buffers.Sized(s.cuts, grid.Buckets), 0
-	first, end, stride, lastTwo := 0, 0, 0, f.Gist == gist.LastTwo
-	var before spacing
-	var like cut
-	for step := int32(fromStep); step < int32(toStep); step++ {
-		window := grid.Bucket(int(step))
+	first, end, stride, lastTwo, fewest, isChange := 0, 0, 0, f.Gist == gist.LastTwo, f.fewest, f.slide == nil
+	// The factor of the last two spacings is kept, since a late scrape makes one that differs, and then the usual one comes back.
+	var recent [2]struct {
+		spacing
+		cut
+	}
+	like, other := &recent[0], &recent[1]
+	for step := fromStep; step < toStep; step++ {
+		window := grid.Bucket(step)
 		next := seek(times, first+stride, window.From)
 		first, end, stride = next, seek(times, next+end-first, window.To), next-first
 		for len(holes) > 0 && holes[0].To <= window.From {
 			holes = holes[1:]
 		}
 		if len(holes) > 0 && holes[0].From < window.To {
-			s.doubted = append(s.doubted, step)
+			s.doubted = append(s.doubted, int32(step))
 			continue
-		} else if end-first < f.fewest {
+		} else if end-first < fewest {
 			continue
 		}
 		from := first
 		if lastTwo {
 			from = end - 2
 		}
-		if own := (spacing{times[from] - window.From + 1, times[end-1] - times[from], window.To - 1 - times[end-1], end - first}); own != before && f.slide == nil {
-			before = own
-			like.setFactor(&s.function, own)
-			s.hasOdd = s.hasOdd || like.most < 0
+		before, sampled, after := times[from]-window.From+1, times[end-1]-times[from], window.To-1-times[end-1]
+		if isChange && (before^like.before)|(sampled^like.sampled)|(after^like.after)|int64((end-first)^like.spacing.samples) != 0 {
+			own := spacing{before, sampled, after, end - first}
+			like, other = other, like
+			if like.spacing != own {
+				like.spacing = own
+				like.setFactor(&s.function, own)
+				s.hasOdd = s.hasOdd || like.most < 0
+			}
 		}
 		c := &cuts[n]
-		c.step, c.first, c.last, c.times, c.over, c.most = step, int32(from), int32(end-1), like.times, like.over, like.most
+		c.step, c.first, c.last, c.times, c.over, c.most = int32(step), int32(from), int32(end-1), like.times, like.over, like.most
 		n, s.covered = n+1, s.covered+int64(end-from)
 	}
 	s.cuts = cuts[:n]
@@ -338,8 +349,20 @@ func (s *Sweep) gatheredFor(tallies *Tallies, places int) *gathered {
 func (s *Sweep) Flush() {
 	for k := range s.groups {
 		g := &s.groups[k]
+		var scaler exact.Scaler
+		var usual cut // whose fraction that has
 		for i, change := range g.changes {
-			g.tallies.At(int(s.cuts[i].step)).addChanges(&s.cuts[i], g.series, change, g.places)
+			c := &s.cuts[i]
+			if !c.scalesLike(&usual) && c.most >= 0 && i > 0 && c.scalesLike(&s.cuts[i-1]) {
+				usual, scaler = *c, exact.NewScaler(g.places, c.times, c.over)
+			}
+			t := g.tallies.At(int(c.step))
+			if usual.over > 0 && c.scalesLike(&usual) {
+				t.count += g.series
+				t.noteCut(scaler.AddTo(&t.sum, change))
+			} else {
+				t.addChanges(c, g.series, change, g.places)
+			}
 		}
 		g.tallies = nil
 	}
@@ -353,13 +376,16 @@ func (t *Tally) addChanges(c *cut, series int32, change int64, places int) {
 		return
 	}
 	term, whole := exact.Scaled(change, places, c.times, c.over)
-	if t.sum.Include(&term); !whole {
-		t.lossy++
-		t.lost.Include(&oneUnit)
-	}
+	t.sum.Include(&term)
+	t.noteCut(whole)
 }
 
-var oneUnit = exact.OfWords(1, 0, 0)
+// noteCut notes a term that has lost less than a unit, unless it is whole. It has no branch, since that comes at random.
+func (t *Tally) noteCut(isWhole bool) {
+	cut := int32(oneIf(!isWhole))
+	t.lossy += cut
+	t.lost.AddUnits(cut)
+}
 
 // AddGist adds the function of a window without doubts as a [Sweep] would, and tells whether it could. The gist must not
 // have rounded.
