@@ -87,7 +87,11 @@ func (c *compiler) firstHalf(operand parser.Expr, how bounds.Aggregator, by grou
 func (s *Series) addTo(halves *bounds.Halves, first int) {
 	switch {
 	case s.isUnseen():
-		halves.AddCrowds(s.Points[first:], s.unseen.most[first:])
+		for i := range halves.Steps() {
+			if !s.isAbsent(first + i) {
+				halves.AddCrowd(i, s.crowd(first+i))
+			}
+		}
 	case s.column != nil:
 		halves.Add(s.column, first)
 	default:

@@ -29,18 +29,7 @@ type operation struct {
 // apply replaces the points of a series by what the operator makes of them and of another's, where both are there.
 func (e *evaluation) apply(o *operation, s *Series, other *bounds.Column) {
 	e.pack(s)
-	if s.column != nil {
-		s.column.Combine(other, o.columnwise, o.op)
-	}
-	for step := range s.Points {
-		switch p := &s.Points[step]; {
-		case p.Presence == bounds.Absent:
-		case other.IsAbsent(step):
-			*p = bounds.Point{}
-		default:
-			*p = o.op(*p, other.At(step), step)
-		}
-	}
+	s.column.Combine(other, o.columnwise, o.op)
 }
 
 func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {

@@ -6,8 +6,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 )
 
-// A listed series has its points in a column from the decoder on, and through the operators that take many series: arithmetic,
-// comparisons, joins, functions and aggregations, and on to the text of the answer. The other operators and the unseen series have them spread out.
+// A series has its points in a column from the decoder on, and through the operators that take many series: arithmetic,
+// comparisons, joins, functions and aggregations, and on to the text of the answer. The other operators have them spread out.
 // See journal/columns-of-floats.md.
 
 func (s *Series) steps() int {
@@ -91,6 +91,18 @@ func (s *Series) eachOdd(yield func(int, *bounds.Point) bool) {
 	}
 }
 
+// eachPresent yields, in order, the steps whose points are not absent.
+func (s *Series) eachPresent(yield func(step int) bool) {
+	if s.column != nil {
+		s.column.EachPresent(yield)
+	}
+	for step := range s.Points {
+		if s.Points[step].Presence != bounds.Absent && !yield(step) {
+			return
+		}
+	}
+}
+
 // Column returns the points of a series of a result. It may use the memory of a spare column.
 func (s *Series) Column(spare *bounds.Column) *bounds.Column {
 	if s.column != nil {
@@ -140,7 +152,7 @@ func (e *evaluation) newColumn(steps int) *bounds.Column {
 
 // setAbsent gives a series without points so many absent ones. A single point is no larger than a column of it.
 func (e *evaluation) setAbsent(s *Series, steps int) {
-	if s.isUnseen() || steps == 1 {
+	if steps == 1 {
 		s.Points = e.absentPoints(steps)
 		return
 	}
@@ -158,12 +170,8 @@ func (e *evaluation) columnOf(s *Series) *bounds.Column {
 	return column
 }
 
-// pack has a listed series keep its points in a column.
-func (e *evaluation) pack(s *Series) {
-	if !s.isUnseen() {
-		s.column, s.Points = e.columnOf(s), nil
-	}
-}
+// pack has a series keep its points in a column.
+func (e *evaluation) pack(s *Series) { s.column, s.Points = e.columnOf(s), nil }
 
 // spread has a series keep its points one by one, in some memory.
 func (s *Series) spread(room func(steps int) []bounds.Point) {

@@ -287,16 +287,14 @@ func (r *runner) join(other *runner) {
 func (s *Series) append(b []byte) []byte {
 	b = codec.AppendSized(b, []byte(s.passing))
 	if s.column != nil {
-		return s.column.Append(b)
+		b = s.column.Append(b)
 	}
 	b = bounds.AppendPoints(b, s.Points)
 	if !s.isUnseen() {
 		return b
 	}
-	for step, most := range s.unseen.most {
-		if s.Points[step].Presence != bounds.Absent {
-			b = bounds.AppendFloat(b, most)
-		}
+	for step := range s.eachPresent {
+		b = bounds.AppendFloat(b, s.unseen.most[step])
 	}
 	for key, ruledOut := range s.unseen.besides {
 		b = appendRuns(codec.AppendSized(b, []byte(key)), ruledOut)
@@ -315,15 +313,13 @@ func (s *Series) receive(data []byte) error {
 	if !s.isUnseen() {
 		return in.Err()
 	}
-	for step := range s.Points {
-		if s.Points[step].Presence != bounds.Absent {
-			s.unseen.most[step] = bounds.ReadFloat(&in)
-		}
+	for step := range s.eachPresent {
+		s.unseen.most[step] = bounds.ReadFloat(&in)
 	}
 	s.unseen.besides = map[string][]bool{}
 	for len(in.B) > 0 {
 		key := string(in.Sized())
-		s.unseen.besides[key] = readRuns(&in, len(s.Points))
+		s.unseen.besides[key] = readRuns(&in, s.steps())
 	}
 	return in.Err()
 }
@@ -391,10 +387,10 @@ func (t *taker) TakeUnseen(row points.Row, given []bounds.Point, most func(int) 
 	if err != nil {
 		return err
 	}
-	s.Points = t.roomFor(t.steps)
-	clear(s.Points[copy(s.Points, given):])
-	for step := 0; s.isUnseen() && step < len(given); step++ {
-		if given[step].Presence != bounds.Absent {
+	s.column = t.newColumn(t.steps)
+	s.column.SetPoints(given)
+	for step := range s.eachPresent {
+		if s.isUnseen() {
 			s.unseen.most[step] = most(step)
 		}
 	}

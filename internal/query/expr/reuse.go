@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
@@ -365,7 +364,6 @@ func (e *evaluation) addKept(into *splice, k *keptRange, clean []stepRange) erro
 		return nil
 	}
 	shift, column := int((into.at.First-k.at.First)/k.at.Step), bounds.NewColumn(k.at.Count)
-	var room []bounds.Point
 	for _, steps := range clean {
 		e.ruled[steps.from:steps.to].Receive(k.ruled[steps.from+shift : steps.to+shift])
 		if e.incomplete != nil {
@@ -375,8 +373,7 @@ func (e *evaluation) addKept(into *splice, k *keptRange, clean []stepRange) erro
 	for _, kept := range k.series {
 		s := Series{Labels: kept.labels, column: column}
 		if !kept.open.IsEmpty() {
-			room = buffers.Sized(room, k.at.Count)
-			s.column, s.Points, s.unseen = nil, room, opening(kept.open, make([]float64, k.at.Count))
+			s.unseen = opening(kept.open, make([]float64, k.at.Count))
 		}
 		err := cmp.Or(s.receive(kept.data), e.ctx.Err())
 		for i := 0; i < len(clean) && err == nil; i++ {

@@ -96,15 +96,14 @@ func (e *evaluation) addSteps(into *splice, s *Series, from, to, first int) erro
 	whole.passAlso(*s)
 	if whole.column != nil && s.column != nil {
 		whole.column.CopySteps(first, s.column, from, to)
-		return nil
-	}
-	if !s.isUnseen() {
+	} else {
 		for step := from; step < to; step++ {
 			whole.put(first+step-from, s.at(step))
 		}
+	}
+	if !s.isUnseen() {
 		return nil
 	}
-	copy(whole.Points[first:], s.Points[from:to])
 	copy(whole.unseen.most[first:], s.unseen.most[from:to])
 	for listed, ruledOut := range s.unseen.besides {
 		if whole.unseen.besides[listed] == nil && slices.Contains(ruledOut[from:to], true) {

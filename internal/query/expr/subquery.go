@@ -122,7 +122,7 @@ func (e *evaluation) sample(operand node, w *windows, first int, resolution int6
 		for i := from; i < to; i++ {
 			s, results := &v[i], e.newColumn(w.ends.Count)
 			if s.isUnseen() {
-				s.unseen = s.unseen.inWindows(s.Points, spans)
+				s.unseen = s.inWindows(spans)
 			}
 			results.SetAbsent()
 			err := subquery.Apply(e.ctx, results, s.Column(spare), inside.First, inside.Step)
@@ -132,9 +132,6 @@ func (e *evaluation) sample(operand node, w *windows, first int, resolution int6
 			s.Points, s.column = nil, results
 			if gaps != nil {
 				s.dropWithin(gaps[i], spans)
-			}
-			if s.isUnseen() {
-				s.spread(e.roomFor)
 			}
 		}
 		return nil

@@ -89,8 +89,8 @@ func (s *Series) most(step int) float64 {
 	return s.unseen.most[step]
 }
 
-func (s Series) crowd(step int) bounds.Crowd {
-	return bounds.Crowd{Point: s.Points[step], Most: s.unseen.most[step]}
+func (s *Series) crowd(step int) bounds.Crowd {
+	return bounds.Crowd{Point: s.at(step), Most: s.unseen.most[step]}
 }
 
 func (g grouping) set() points.Names { return points.Names{Listed: g.names, AllBut: g.without} }
@@ -129,12 +129,10 @@ func (g grouping) heads(groups []vector) vector {
 
 // mostOf returns how many series some unseen ones stand for together.
 func mostOf(hidden vector) []float64 {
-	most := make([]float64, len(hidden[0].Points))
+	most := make([]float64, hidden[0].steps())
 	for _, s := range hidden {
-		for step, p := range s.Points {
-			if p.Presence != bounds.Absent {
-				most[step] += s.unseen.most[step]
-			}
+		for step := range s.eachPresent {
+			most[step] += s.unseen.most[step]
 		}
 	}
 	return most
@@ -142,14 +140,14 @@ func mostOf(hidden vector) []float64 {
 
 // besidesAll returns the listed series that none of some unseen ones can be, unless that is not known yet.
 func besidesAll(hidden vector) map[string][]bool {
-	all, present, counts := map[string][]bool{}, make([]int32, len(hidden[0].Points)), map[string][]int32{}
+	all, present, counts := map[string][]bool{}, make([]int32, hidden[0].steps()), map[string][]int32{}
 	for _, s := range hidden {
 		if s.unseen.besides == nil {
 			return nil
 		}
 		count := func(into []int32, where []bool) {
-			for step := range into {
-				if s.Points[step].Presence != bounds.Absent && (where == nil || where[step]) {
+			for step := range s.eachPresent {
+				if where == nil || where[step] {
 					into[step]++
 				}
 			}
@@ -268,12 +266,11 @@ func (e *evaluation) gather(v vector, by grouping) (g gathering, _ error) {
 		if !g.heads[i].isUnseen() {
 			continue
 		}
-		if err := e.reserve(0, len(group), len(group[0].Points)); err != nil {
+		if err := e.reserve(0, len(group), group[0].steps()); err != nil {
 			return g, err
 		}
 		for _, s := range group {
-			s.Points = slices.Clone(s.Points)
-			copies[i] = append(copies[i], s)
+			copies[i] = append(copies[i], e.copied(s))
 		}
 	}
 	guests, err := e.guests(g.heads)
@@ -351,7 +348,7 @@ func (e *evaluation) lend(v, hidden vector) error {
 		return nil
 	}
 	met, err := e.meeting(v, hidden, everyLabel.set())
-	each, refusal := visitsOf(met, len(hidden[0].Points))
+	each, refusal := visitsOf(met, hidden[0].steps())
 	if err := cmp.Or(err, refusal); err != nil {
 		return err
 	}
@@ -362,9 +359,9 @@ func (e *evaluation) lend(v, hidden vector) error {
 			if !v[i].isUnseen() {
 				ruledOut = u.besides[u.key(v[i].Labels)]
 			}
-			for step := range hidden[j].Points {
-				if hidden[j].Points[step].Presence != bounds.Absent && (ruledOut == nil || !ruledOut[step]) {
-					v[i].orElse(step, &hidden[j].Points[step])
+			for step := range hidden[j].eachPresent {
+				if ruledOut == nil || !ruledOut[step] {
+					v[i].orElse(step, new(hidden[j].at(step)))
 				}
 			}
 		}
@@ -401,10 +398,10 @@ func (e *evaluation) throughTime(v vector) (gaps [][]stepRange, _ error) {
 	}
 	_, hidden := v.parted()
 	for i := range hidden {
-		if err := e.reserve(0, 1, len(hidden[i].Points)); err != nil {
+		if err := e.reserve(0, 1, hidden[i].steps()); err != nil {
 			return nil, err
 		}
-		hidden[i].Points = slices.Clone(hidden[i].Points)
+		hidden[i] = e.copied(hidden[i])
 	}
 	steps := v[0].steps()
 	if err := e.hold(e.held + 8*int64(len(v)*steps)); err != nil {
@@ -446,13 +443,10 @@ func (s *Series) dropWithin(gaps, windows []stepRange) {
 	}
 }
 
-// inWindows returns what the series stands for in some windows, given its points.
-func (u *unseen) inWindows(inside []bounds.Point, windows []stepRange) *unseen {
-	most, first := make([]float64, len(windows)), 0
-	for step := range inside {
-		if inside[step].Presence == bounds.Absent {
-			continue
-		}
+// inWindows returns what an unseen series stands for in some windows.
+func (s *Series) inWindows(windows []stepRange) *unseen {
+	u, most, first := s.unseen, make([]float64, len(windows)), 0
+	for step := range s.eachPresent {
 		for first < len(windows) && windows[first].to <= step {
 			first++
 		}
@@ -469,7 +463,7 @@ func (e *evaluation) listAlso(result *Result, others vector) error {
 	var more vector
 	steps := 0
 	if len(e.hidden) > 0 {
-		steps = len(e.hidden[0].Points)
+		steps = e.hidden[0].steps()
 	}
 	for _, s := range others {
 		if _, listed := index[string(everyLabel.key(nil, s.Labels))]; listed || steps == 0 {
@@ -498,7 +492,7 @@ func (v vector) shown() (vector, error) {
 	}
 	for i, s := range v {
 		if s.isUnseen() {
-			v[i] = Series{Labels: markedUnseen(s.Labels), Points: s.Points}
+			v[i] = Series{Labels: markedUnseen(s.Labels), Points: s.Points, column: s.column}
 		}
 	}
 	return v.merged()

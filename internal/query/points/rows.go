@@ -107,10 +107,22 @@ func (r Row) Points(points []bounds.Point, most []float64) error {
 	return in.Err()
 }
 
-// Column is Points for a listed series.
-func (r Row) Column(into *bounds.Column) error {
+// Column is Points for a column.
+func (r Row) Column(into *bounds.Column, most []float64) error {
 	in := codec.Reader{B: r.parts[0]}
-	into.Read(&in)
+	if most == nil {
+		into.Read(&in)
+		return in.Err()
+	}
+	into.SetAbsent()
+	for i := range into.Len() {
+		if len(in.B) > 0 && in.B[0] == byte(bounds.Absent) {
+			in.B = in.B[1:]
+			continue
+		}
+		into.Put(i, new(bounds.ReadPoint(&in)))
+		most[i] = bounds.ReadFloat(&in)
+	}
 	return in.Err()
 }
 

@@ -96,6 +96,15 @@ func (c *Column) EachUnusual(yield func(step int) bool) {
 	}
 }
 
+// EachPresent yields, in order, the steps whose points are not absent.
+func (c *Column) EachPresent(yield func(step int) bool) {
+	for step, v := range c.values {
+		if math.Float64bits(v) != absentBits && !yield(step) {
+			return
+		}
+	}
+}
+
 // IsUsual tells whether the point of a step is.
 func (c *Column) IsUsual(step int) bool { return c.values[step] == c.values[step] }
 
@@ -194,6 +203,9 @@ func (c *Column) Put(step int, p *Point) {
 	case c.oddAt(step) != nil && c.odd[math.Float64bits(c.values[step])-(absentBits+1)].step == step:
 		*c.oddAt(step) = *p
 	default:
+		if len(c.odd) == cap(c.odd) { // they mostly come in runs
+			c.odd = slices.Grow(c.odd, min(4+3*len(c.odd), len(c.values)))
+		}
 		c.odd = append(c.odd, oddPoint{*p, step})
 		c.values[step] = math.Float64frombits(absentBits + uint64(len(c.odd)))
 	}
@@ -337,11 +349,14 @@ func (c *Column) Shorten(steps int) {
 	c.CopySteps(0, &whole, 0, steps)
 }
 
-// SetPoints sets its points.
+// SetPoints sets its first points, and makes any others absent.
 func (c *Column) SetPoints(points []Point) {
 	c.lost, c.odd = false, c.odd[:0]
+	c.SetAbsent()
 	for step := range points {
-		c.Put(step, &points[step])
+		if points[step].Presence != Absent {
+			c.Put(step, &points[step])
+		}
 	}
 }
 

@@ -104,6 +104,9 @@ func (c *Column) Combine(other *Column, quick Columnwise, single func(a, b Point
 		c.lost = quick(exact.Figures{Values: c.values, Least: c.least, Most: c.most}, c.figures(0, steps), other.figures(0, steps), left) || c.lost
 	}
 	for i, some := range left {
+		if some == 0xff && c.areAbsent(8*i) {
+			continue
+		}
 		for ; some != 0; some &= some - 1 {
 			step := 8*i + bits.TrailingZeros8(some)
 			if c.IsAbsent(step) || other.IsAbsent(step) {
@@ -113,6 +116,15 @@ func (c *Column) Combine(other *Column, quick Columnwise, single func(a, b Point
 			}
 		}
 	}
+}
+
+// areAbsent tells whether the eight points from some step on are.
+func (c *Column) areAbsent(first int) bool {
+	var others uint64
+	for _, v := range (*[8]float64)(c.values[first:]) {
+		others |= math.Float64bits(v) ^ absentBits
+	}
+	return others == 0
 }
 
 var leftRooms = sync.Pool{New: func() any { return new([]byte) }}
@@ -144,6 +156,9 @@ func (c *Column) Map(quick Quick, scalars []*Column, single func(p Point, step i
 		seconds = scalars[1].values
 	}
 	for step, v := range c.values {
+		if math.Float64bits(v) == absentBits {
+			continue
+		}
 		a, b := 1.0, 1.0
 		if step < len(firsts) {
 			a = firsts[step]
@@ -165,9 +180,7 @@ func (c *Column) Map(quick Quick, scalars []*Column, single func(p Point, step i
 				continue
 			}
 		}
-		if !c.IsAbsent(step) {
-			c.Put(step, new(single(c.At(step), step)))
-		}
+		c.Put(step, new(single(c.At(step), step)))
 	}
 }
 

@@ -88,14 +88,8 @@ func (h *Halves) AddPoints(points []Point) {
 	h.Add(h.spare, 0)
 }
 
-// AddCrowds is AddPoints for an unseen series, which stands for so many at each step.
-func (h *Halves) AddCrowds(points []Point, most []float64) {
-	for step := range points[:h.Steps()] {
-		if points[step].Presence != Absent {
-			h.how.addCrowd(h.odd.at(step), Crowd{points[step], most[step]})
-		}
-	}
-}
+// AddCrowd adds the point of an unseen series to a step.
+func (h *Halves) AddCrowd(step int, c Crowd) { h.how.addCrowd(h.odd.at(step), c) }
 
 func (h *Halves) keepBest(f exact.Figures, lost bool) {
 	if lost {
