@@ -142,9 +142,10 @@ func (s *Series) shorten(steps int) {
 // newColumn returns a column whose points may be anything.
 func (e *evaluation) newColumn(steps int) *bounds.Column {
 	if e.arena != nil {
-		room := e.arena.floats.take(bounds.ColumnFloats * steps)
-		if room != nil {
-			return new(bounds.ColumnIn(room))
+		room, column := e.arena.floats.take(bounds.ColumnFloats*steps), e.arena.columns.take(1)
+		if room != nil && column != nil {
+			column[0] = bounds.ColumnIn(room)
+			return &column[0]
 		}
 	}
 	return bounds.NewColumn(steps)

@@ -111,8 +111,9 @@ func (r *remote) takeRunner() (*runner, error) {
 
 // arena is the room that a batch has for series without the garbage collector.
 type arena struct {
-	points slab[bounds.Point]
-	floats slab[float64]
+	points  slab[bounds.Point]
+	floats  slab[float64]
+	columns slab[bounds.Column]
 }
 
 var arenas = sync.Pool{New: func() any { return new(arena) }}
@@ -121,6 +122,8 @@ var arenas = sync.Pool{New: func() any { return new(arena) }}
 func (a *arena) reset() {
 	a.points.reset(1 << 16)
 	a.floats.reset(3 << 18)
+	clear(a.columns.all[:min(a.columns.asked, len(a.columns.all))])
+	a.columns.reset(1 << 12)
 }
 
 // slab hands out memory. It grows to what a batch has asked of it, since the collector empties the pool of arenas, and most batches need little.

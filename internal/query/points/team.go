@@ -20,8 +20,8 @@ type Team struct {
 	// Batches have the tasks of each question.
 	Batches [][][]Task
 	Cost    time.Duration
-	// HasTargets tells that it reads the samples of targets, whose number of series the cost can only guess.
-	HasTargets bool
+	// Cores is how many idle ones are worth waking at once. It is 0 unless the team reads the samples of targets.
+	Cores int
 	// Memory grows by what the work holds.
 	Memory level.Memory
 
@@ -58,8 +58,8 @@ func (q *Question) Concerns(s *catalog.Source) bool {
 // streamsTogether is how many the store decodes at once.
 const streamsTogether = 64
 
-// A target may have a hundred times the usual series, so even a little expected work on targets is cut up for the idle cores.
-const leastBatchCost, batchesEachCore = 150 * time.Microsecond, 3
+// Work on targets is cut up for the idle cores, each of which is worth waking for leastBatchCost.
+const leastBatchCost, batchesEachCore = 300 * time.Microsecond, 3
 
 // member is a machine of a team.
 type member struct {
@@ -75,8 +75,8 @@ func NewTeam(questions []*Question, selected [][]catalog.Selected, memory level.
 	t := &Team{Questions: questions, Memory: memory, maxWork: time.Duration(max(cores, 2)) * workEachCore}
 	members, owners := t.findMembers(selected)
 	batchCost := taskCost
-	t.HasTargets = !questions[0].Lists() && len(members) > 0 && members[0].isTarget
-	if t.HasTargets {
+	if !questions[0].Lists() && len(members) > 0 && members[0].isTarget {
+		t.Cores = min(idleCores, int(t.Cost/leastBatchCost)+1)
 		batchCost = min(max(t.Cost/time.Duration(batchesEachCore*idleCores+1), leastBatchCost), taskCost)
 	}
 	t.makeBatches(members, batchCost)

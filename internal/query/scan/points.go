@@ -21,7 +21,7 @@ func (sc *Scanner) ScanPoints(ctx context.Context, q *points.Question, selected 
 		tasks = append(tasks, batch[0]...)
 	}
 	job := team.NewJob(0, q, tasks)
-	return sc.runTasks(ctx, &scan{Input: in, isCostGuessed: team.HasTargets}, &reply{prefix: in.Prefix}, len(tasks), team.Cost, func(i int, w *worker) (err error) {
+	return sc.runTasks(ctx, &scan{Input: in, cores: team.Cores}, &reply{prefix: in.Prefix}, len(tasks), team.Cost, func(i int, w *worker) (err error) {
 		w.out, err = w.addPoints(ctx, w.out, job, &tasks[i], in)
 		return err
 	})
@@ -30,7 +30,7 @@ func (sc *Scanner) ScanPoints(ctx context.Context, q *points.Question, selected 
 // ScanProgram is ScanPoints for a program, which asks the questions of a team.
 func (sc *Scanner) ScanProgram(ctx context.Context, program points.Program, team *points.Team, in *Input) ([]byte, error) {
 	var finished atomic.Int64
-	return sc.runTasks(ctx, &scan{Input: in, isCostGuessed: team.HasTargets}, &reply{prefix: in.Prefix}, len(team.Batches), team.Cost, func(i int, w *worker) (err error) {
+	return sc.runTasks(ctx, &scan{Input: in, cores: team.Cores}, &reply{prefix: in.Prefix}, len(team.Batches), team.Cost, func(i int, w *worker) (err error) {
 		w.out, err = program.Run(ctx, w.out, func(index int, q *points.Question) (rows []byte, err error) {
 			if q.Range().Intersect(team.Questions[index].Range()) != q.Range() {
 				return nil, errors.New("a program asks about time for which nothing was selected")

@@ -86,8 +86,8 @@ type scan struct {
 	holes     atomic.Int64 // counted so far
 	sources   atomic.Int64 // likewise
 	bytes     atomic.Int64 // written so far
-	// isCostGuessed has the idle cores join in at once, since the tasks may take a hundred times as long as expected.
-	isCostGuessed bool
+	// cores is how many should join in at once, if they are idle, however little the tasks are expected to take.
+	cores int
 }
 
 // worker is the memory of a running task.
@@ -168,10 +168,7 @@ func (sc *Scanner) runTasks(
 		return sched.ErrEnough
 	}
 	if max(job.Cost, job.Rank) <= sched.LightCost {
-		job.Tasks = min(tasks, int(cost/turnLength)+1)
-		if s.isCostGuessed {
-			job.Tasks = max(job.Tasks, min(tasks, sc.scheduler.IdleCores()))
-		}
+		job.Tasks = min(tasks, max(int(cost/turnLength)+1, s.cores))
 	}
 	for ; job.Tasks > 0; job.Tasks = tasks - int(begun.Load()) {
 		if err := sc.scheduler.Run(ctx, job); err != nil {

@@ -104,9 +104,9 @@ func TestAWindowWithHolesGivesWhatItsSlotsDoOneByOne(t *testing.T) {
 	}
 }
 
-// A caller gives a deviation or a quantile by the same code as a sweep, so each is held against the caller's way for any points too.
+// A caller gives most of these by the same code as a sweep, so each is held against the caller's way for any points too.
 func TestSlidingThroughRoundedPointsGivesWhatTheWayForAnyPointsDoes(t *testing.T) {
-	for _, name := range []string{"quantile_over_time", "deriv", "stddev_over_time", "stdvar_over_time"} {
+	for _, name := range []string{"quantile_over_time", "deriv", "predict_linear", "stddev_over_time", "stdvar_over_time"} {
 		f, _ := WindowFunctionNamed(name)
 		plain, random, caller, slid := f, rand.New(rand.NewPCG(9, 10)), NewCaller(), 0
 		plain.slideRounded = nil
@@ -119,7 +119,7 @@ func TestSlidingThroughRoundedPointsGivesWhatTheWayForAnyPointsDoes(t *testing.T
 				}
 			}
 			length, share := 1+random.IntN(20), Exactly(float64(random.IntN(21))/20)
-			if name != "quantile_over_time" {
+			if name != "quantile_over_time" && name != "predict_linear" {
 				share = Exactly(0)
 			}
 			grid := &model.Grid{Span: model.Span{From: 1, To: model.Forever}, Step: 500 << (round % 4), Width: 1000 * int64(length), Buckets: 10}
@@ -133,11 +133,13 @@ func TestSlidingThroughRoundedPointsGivesWhatTheWayForAnyPointsDoes(t *testing.T
 				if slices.Contains(left, int32(step)) || got.Presence == Absent {
 					continue
 				}
-				window := subquery(inner[grid.Bucket(step).From/1000:][:length])
+				first := grid.Bucket(step).From / 1000
+				window := subquery(inner[first:][:length])
+				window.To += grid.Bucket(step).From - 1 - 1000*first
 				want := caller.Call(plain, window, share)
 				isClose := areClose(got.Lower, want.Lower) || got.least <= want.Lower && want.Lower <= got.most
 				isNoWider := got.most-got.least <= 1.25*(want.most-want.least)
-				if !areSame(got, caller.Call(f, window, share)) || !areSame(got, want) && (name[:3] != "std" || !isClose || !isNoWider) {
+				if !areSame(got, caller.Call(f, window, share)) || !areSame(got, want) && (name == "deriv" || name == "quantile_over_time" || !isClose || !isNoWider) {
 					t.Fatalf("%s of %v is %v, want %v", name, window.Points, got, want)
 				}
 				slid++

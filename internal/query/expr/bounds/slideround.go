@@ -19,14 +19,18 @@ func (c *cut) in(f exact.Figures) exact.Figures {
 	return exact.Figures{Values: f.Values[c.first : c.last+1], Least: f.Least[c.first : c.last+1], Most: f.Most[c.first : c.last+1]}
 }
 
+// repeats tells whether a cut has the samples of the one before, as most have if the steps are shorter than the subquery's resolution.
+func (s *Sweep) repeats(i int) bool {
+	return i > 0 && s.cuts[i].first == s.cuts[i-1].first && s.cuts[i].last == s.cuts[i-1].last
+}
+
 // eachRounded gives each cut a function of its samples and their times alone, or leaves it if that fails.
-// A step that is shorter than the subquery's resolution mostly has the samples of the step before.
 func (s *Sweep) eachRounded(f exact.Figures, points *Column, of func(f exact.Figures, times []int64) (_ Point, isDone bool)) {
 	var p Point
 	var isDone bool
 	for i := range s.cuts {
 		c := &s.cuts[i]
-		if i == 0 || c.first != s.cuts[i-1].first || c.last != s.cuts[i-1].last {
+		if !s.repeats(i) {
 			p, isDone = of(c.in(f), s.times[c.first:c.last+1])
 		}
 		if isDone {
@@ -86,20 +90,58 @@ func widestOf(f exact.Figures) (least, most float64) {
 	return least, most
 }
 
-// roundedSlope is deriv. It does the arithmetic of [doubtful.regression] for a window without doubts.
+// roundedLine is the line of least squares through some rounded samples, with the arithmetic of [doubtful.regression] for a window without doubts.
+type roundedLine struct {
+	line
+	// slopes and means have the widest bounds of the line's slope and mean for their own.
+	slopes, means Point
+}
+
+func fitRounded(f exact.Figures, times []int64) (l roundedLine) {
+	l.line = fit(new(gist.OfLine(times, f.Values)))
+	c := cloud{known: float64(len(times)), slope: l.slope, spread: l.spread}
+	var below, above float64 // what the mean has lost
+	for i, v := range f.Values {
+		down, up := addUp(v, -f.Least[i]), addUp(-v, f.Most[i])
+		c.lost.add(l.since(times[i]-times[0]), down, up)
+		below, above = below+down/c.known, above+up/c.known
+	}
+	least, most := widestOf(f)
+	room := 16 * (float64(max(math.Abs(least), math.Abs(most))*fewRoundings) + tiniestNormal)
+	l.slopes = c.slopes(sure, max(room*c.known/seconds(times[len(times)-1]-times[0]), l.lost))
+	room += float64(c.known * (most - least) * 0x1p-52)
+	l.means = sure.within(l.mean-below-room, l.mean+above+room, false)
+	return l
+}
+
+// roundedSlope is deriv.
 func (s *Sweep) roundedSlope(f exact.Figures, points *Column) {
 	s.eachRounded(f, points, func(f exact.Figures, times []int64) (Point, bool) {
-		line := fit(new(gist.OfLine(times, f.Values)))
-		if slices.Equal(f.Least, f.Most) || !finite(line.lost) {
-			return line.point(), finite(line.lost)
+		l := fitRounded(f, times)
+		if slices.Equal(f.Least, f.Most) {
+			return l.point(), finite(l.lost)
 		}
-		var lost tilting
-		for i, v := range f.Values {
-			lost.add(line.since(times[i]-times[0]), addUp(v, -f.Least[i]), addUp(-v, f.Most[i]))
-		}
-		least, most := widestOf(f)
-		c := cloud{known: float64(len(times)), slope: line.slope, spread: line.spread, lost: lost}
-		room := 16 * (float64(max(math.Abs(least), math.Abs(most))*fewRoundings) + tiniestNormal)
-		return line.point().reaching(c.slopes(sure, max(room*c.known/seconds(times[len(times)-1]-times[0]), line.lost))), true
+		return l.point().reaching(l.slopes), finite(l.lost)
 	})
+}
+
+// roundedPrediction is predict_linear. It leaves a window that has lost nothing, since that has the digits of its values.
+func (s *Sweep) roundedPrediction(f exact.Figures, points *Column) {
+	var l roundedLine
+	var isRounded bool
+	for i := range s.cuts {
+		c := &s.cuts[i]
+		if !s.repeats(i) {
+			own := c.in(f)
+			l, isRounded = fitRounded(own, s.times[c.first:c.last+1]), !slices.Equal(own.Least, own.Most)
+		}
+		ahead, ok := s.parameterOf(c)
+		way := l.since(s.grid.Bucket(int(c.step)).To-1-s.times[c.first]) + ahead
+		v := l.mean + float64(l.slope*way)
+		if ok && isRounded && finite(l.lost) && finite(v) {
+			points.Put(int(c.step), new(Exactly(v).reaching(Add(l.means, Mul(l.slopes, Exactly(way))))))
+		} else {
+			s.leave(c)
+		}
+	}
 }

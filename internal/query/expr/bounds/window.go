@@ -127,7 +127,7 @@ var windowFunctions = map[string]WindowFunction{
 	"irate":    {fewest: 2, bound: (*doubtful).instantRate, Gist: gist.LastTwo},
 
 	"deriv":          {fewest: 2, bound: (*doubtful).slope, Gist: gist.Line, slideRounded: (*Sweep).roundedSlope},
-	"predict_linear": {fewest: 2, bound: (*doubtful).prediction, slide: (*Sweep).slidePrediction, onlySlides: true},
+	"predict_linear": {fewest: 2, bound: (*doubtful).prediction, slide: (*Sweep).slidePrediction, slideRounded: (*Sweep).roundedPrediction, onlySlides: true},
 }
 
 func seconds(ms int64) float64 { return float64(ms) / 1000 }
