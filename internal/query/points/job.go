@@ -42,7 +42,7 @@ type Job struct {
 // The rough processor times for a series, a sample and a point. Only a replica knows how many series a target has.
 const (
 	seriesCost, sampleCost, pointCost = time.Microsecond, 3 * time.Nanosecond, 20 * time.Nanosecond
-	targetCost                        = 4 * time.Microsecond
+	targetCost                        = 6 * time.Microsecond
 	taskCost                          = time.Millisecond
 )
 
@@ -65,7 +65,7 @@ func (q *Question) costOf(s *catalog.Source) time.Duration {
 	cost := seriesCost + time.Duration(slots)*sampleCost + time.Duration(q.Buckets)*pointCost
 	if s.Target != nil {
 		series, _ := q.SeriesEach.Known()
-		cost = targetCost + cost*time.Duration(1+series) // its times cost as much as a series
+		cost = targetCost + cost/2*time.Duration(1+series) // its series share their times, which cost as much as one of them
 	}
 	return cost
 }
