@@ -10,7 +10,7 @@ import (
 
 // This file has the rises and steps of a window's exact samples. Those of a subquery may lie anywhere within their widest bounds.
 
-// exactPoints returns those that the samples were taken from, if any point has lost something. They must not be changed.
+// exactPoints returns the points that the samples were taken from, if any point has lost something. They must not be changed.
 func (w *Window) exactPoints() []Point {
 	if !anyLost(w.Points) {
 		return nil
