@@ -12,6 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // noteStandIns finds the terms that have got another name, which fails a run at its end. Until then their readings must all be
@@ -63,7 +64,14 @@ func isRefusedForHandover(ctx context.Context, node *client.Client, refusal erro
 	if err != nil {
 		return false
 	}
-	hasStream := func(term client.Machine) bool { return term.Streams[queue].Period != 0 }
+	hasStream := func(term client.Machine) bool { // one that came and went without a link has only a substitute
+		for name := range term.Streams {
+			if sub, is := wire.ParseSubstitute(name); name == queue || is && sub.For == queue {
+				return true
+			}
+		}
+		return false
+	}
 	for name, terms := range termsByName(listing) {
 		if strings.Contains(refusal.Error(), fmt.Sprintf("of machine %q ", name)) {
 			return slices.ContainsFunc(terms, hasStream) && slices.ContainsFunc(terms, hasQueueAsSeries)
