@@ -50,9 +50,11 @@ func (p *plan) scopeOf(q *scan.Question, omitEnded bool) (_ *scope, groups int, 
 	}
 	count := p.countEnded(s.ended)
 	if (count > fewEnded || count > 0 && !reports) && (omitEnded || !q.ByMachine()) {
-		// The level of a whole slice in one group comes from its totals, which beats a scan of most of it.
+		// A few ended sources cost less to scan than the others do to copy, here and on the replica. The level of a whole
+		// slice in one group comes from its totals, which beats a scan of most of it.
 		s = s.thin(q, omitEnded, func(in *catalog.Selected, ended int) bool {
-			return !q.Level || 4*ended >= 3*len(in.Sources) || !in.Whole || !q.InOneGroup(*in)
+			isCheap := 8*ended < len(in.Sources) || q.Level && in.Whole && 4*ended < 3*len(in.Sources)
+			return !isCheap || !q.InOneGroup(*in)
 		})
 	}
 	groups = s.groups(q)
