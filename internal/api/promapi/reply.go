@@ -6,8 +6,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
@@ -40,7 +42,9 @@ func truncate[T any](results []T, limit int, r *reply) []T {
 // write streams the reply. A write fails only when the asker has gone, so nobody is left to tell.
 func (r *reply) write(w http.ResponseWriter) {
 	w.Header().Set("Content-Type", "application/json")
-	out := bufio.NewWriterSize(w, textBytes)
+	body := &watchedBody{to: w}
+	out := textWriters.Get().(*bufio.Writer)
+	out.Reset(body)
 	_, _ = out.WriteString(`{"status":"success","data":`)
 	r.data.encode(out)
 	if len(r.Warnings) > 0 {
@@ -52,7 +56,25 @@ func (r *reply) write(w http.ResponseWriter) {
 		plain{r.Infos}.encode(out)
 	}
 	_ = out.WriteByte('}')
+	if !body.isBegun { // a reply in chunks takes a further write for its end
+		w.Header().Set("Content-Length", strconv.Itoa(out.Buffered()))
+	}
 	_ = out.Flush()
+	out.Reset(nil)
+	textWriters.Put(out)
+}
+
+var textWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, textBytes) }}
+
+// watchedBody tells whether a reply has begun to leave.
+type watchedBody struct {
+	to      io.Writer
+	isBegun bool
+}
+
+func (b *watchedBody) Write(text []byte) (int, error) {
+	b.isBegun = true
+	return b.to.Write(text)
 }
 
 // errorTypes names errors as Prometheus does, by status.
