@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -64,9 +65,10 @@ type knownLimits struct {
 	allowed bool
 }
 
-// recentLimits spares a question the matching of patterns for each target. It holds at most 3 MiB.
+// recentLimits spares a question the matching of patterns for each target. It holds at most 6 MiB. A pair may take any of four
+// places, or a quarter of an exporter's metrics would push each other out.
 var (
-	recentLimits [1 << 10]atomic.Pointer[knownLimits]
+	recentLimits [1 << 9][4]atomic.Pointer[knownLimits]
 	limitsSeed   = maphash.MakeSeed()
 )
 
@@ -76,13 +78,21 @@ func (p Profile) Limits(metric string) (_ scrape.Limits, allowed bool) {
 	if len(p) > longestKept || len(metric) > scrape.MaxNameBytes {
 		return p.Compiled().Limits(metric)
 	}
-	place := &recentLimits[maphash.Comparable(limitsSeed, [2]string{string(p), metric})%uint64(len(recentLimits))]
-	known := place.Load()
-	if known == nil || known.profile != p || known.metric != metric {
-		known = &knownLimits{profile: p, metric: strings.Clone(metric)}
-		known.limits, known.allowed = p.Compiled().Limits(metric)
-		place.Store(known)
+	places := &recentLimits[maphash.Comparable(limitsSeed, [2]string{string(p), metric})%uint64(len(recentLimits))]
+	place := &places[rand.IntN(len(places))]
+	for i := range places {
+		known := places[i].Load()
+		if known == nil {
+			place = &places[i]
+			break
+		}
+		if known.metric == metric && known.profile == p {
+			return known.limits, known.allowed
+		}
 	}
+	known := &knownLimits{profile: p, metric: strings.Clone(metric)}
+	known.limits, known.allowed = p.Compiled().Limits(metric)
+	place.Store(known)
 	return known.limits, known.allowed
 }
 

@@ -118,7 +118,7 @@ func (s *lookUp) eachSeries(r *http.Request, stored listing, visit visitor) erro
 	})
 }
 
-// eachStream visits those of a selection. Each metric is a task in the asker's share of the cores.
+// eachStream visits those of a selection. Each metric is a task in the asker's share of the cores, unless all are quick.
 func (s *lookUp) eachStream(r *http.Request, in selection, visit visitor) error {
 	if err := s.confirm(r); err != nil {
 		return err
@@ -133,13 +133,18 @@ func (s *lookUp) eachStream(r *http.Request, in selection, visit visitor) error 
 	if err != nil {
 		return err
 	}
-	job := sched.Single(s.asker(r), cost, nil)
-	job.Tasks, job.Run = len(metrics), func(i int) error {
-		if !in.Names.Pass(metrics[i]) {
-			return nil
+	isTarget := func(s catalog.Selected) bool { return s.Sources[0].Target != nil && in.Metric() == "" }
+	job := sched.Job{Client: s.asker(r), Cost: cost, Tasks: len(metrics)}
+	if cost < sched.HandOverCost && !in.Names.Costly() {
+		job.Tasks = min(job.Tasks, 1)
+	}
+	job.Run = func(task int) (err error) {
+		for i := task; i < len(metrics) && err == nil; i += job.Tasks {
+			if in.Names.Pass(metrics[i]) {
+				err = visit(metrics[i], in.inService(slices.DeleteFunc(slices.Clone(in.snapshot.Select(metrics[i], machines)), isTarget)))
+			}
 		}
-		isTarget := func(s catalog.Selected) bool { return s.Sources[0].Target != nil && in.Metric() == "" }
-		return visit(metrics[i], in.inService(slices.DeleteFunc(slices.Clone(in.snapshot.Select(metrics[i], machines)), isTarget)))
+		return err
 	}
 	return s.Archive.Run(r.Context(), job)
 }

@@ -21,6 +21,11 @@ type listedTarget struct {
 	hasFixedRows bool
 }
 
+// mayAdd is false only for a series of the target that adds nothing to the list.
+func (t *listedTarget) mayAdd(one scrape.Series) bool {
+	return !t.hasFixedRows || t.adding == nil || t.adding.Wants == nil || t.adding.Wants(one)
+}
+
 // listTargets adds the labels of the task's series, a day at a time and the latest first.
 func (w *Worker) listTargets() error {
 	targets, sifting := make([]listedTarget, len(w.Sources)), w.takeSifting()
@@ -75,7 +80,7 @@ func (w *Worker) listTarget(source int, t *listedTarget, span model.Span) (err e
 		if !answers {
 			return nil
 		}
-		err := w.listMetric(t.sifting, source, metric, span)
+		err := w.listMetric(t, source, metric, span)
 		if err == nil && w.isListWhole() {
 			return series.ErrEnough
 		}
@@ -113,7 +118,7 @@ func (w *Worker) oneRowOf(metric string) (isOneRow, has bool) {
 }
 
 // listMetric adds the series that a source has of a metric in a span.
-func (w *Worker) listMetric(s *sifting, source int, metric string, span model.Span) error {
+func (w *Worker) listMetric(target *listedTarget, source int, metric string, span model.Span) error {
 	w.fix(source)
 	isOneRow, has := w.oneRowOf(metric)
 	if has {
@@ -131,14 +136,16 @@ func (w *Worker) listMetric(s *sifting, source int, metric string, span model.Sp
 	err := w.Reader.List(&t.Samples, source, span, func(name int32) (err error) {
 		met++
 		switch {
-		case !w.wants(t, name):
+		case !target.mayAdd(t.Series(name)), !w.wants(t, name):
 			return nil
 		case w.seeksOwn():
 			return w.meetOwn(&w.Sources[source], t.Series(name))
 		case !t.isFirstListing(name, source):
 			return nil
 		case w.Function == LabelNames:
-			return s.meetNames(t.Series(name))
+			err = target.meetNames(t.Series(name))
+			target.hasFixedRows = target.hasFixedRows || w.hasFixedRows(target.sieves)
+			return err
 		}
 		w.setKeyOf(t, name)
 		err = w.meet(w.key)

@@ -22,9 +22,9 @@ import (
 // above it: such questions are most of a busy node's work, and every message waits behind light workers.
 const LightCost = 15 * time.Millisecond
 
-// handOverCost is about what it takes to wake a heavy worker, and be woken by it. A step of a wide request that is
+// HandOverCost is about what it takes to wake a worker, and be woken by it. A step of a wide request that is
 // cheaper is done at once. It would also have to wait out the whole queue again.
-const handOverCost = 200 * time.Microsecond
+const HandOverCost = 200 * time.Microsecond
 
 // Slots for each core, of which one user gets half. A small request spends most of its time on messages, while two wide
 // ones keep a core busy.
@@ -166,7 +166,7 @@ func (s *Scheduler) Run(ctx context.Context, j Job) error {
 	if j.Tasks == 0 {
 		return nil
 	}
-	if j.Rank > LightCost && j.Tasks == 1 && j.Cost > 0 && j.Cost < handOverCost && !j.Background {
+	if j.Rank > LightCost && j.Tasks == 1 && j.Cost > 0 && j.Cost < HandOverCost && !j.Background {
 		return failure(s.runTask(&j, 0))
 	}
 	p := s.classify(&j)

@@ -8,12 +8,14 @@ import (
 	"errors"
 	"io"
 	"math"
+	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/model/sizedcache"
 )
 
 const packWindow = 128 << 10
@@ -127,7 +129,7 @@ func (c *cursor) holdNames() error {
 	case b[0] == 0:
 		n.text = append(n.text[:0], b[1:]...)
 	case !bytes.Equal(b, n.packed):
-		n.text, err = unpacker.DecodeAll(b[1:], n.text[:0])
+		n.text, err = appendUnpacked(n.text[:0], b[1:])
 	}
 	if n.packed = n.packed[:0]; err != nil {
 		return c.fail(codec.ErrMalformed)
@@ -138,6 +140,24 @@ func (c *cursor) holdNames() error {
 		n.labels = append(n.labels, r.Sized())
 	}
 	return c.fail(r.Err())
+}
+
+// recentNames has the texts that were last unpacked, by their packed bytes. Bands mostly have the same names, and even a short
+// text takes as long to unpack as the rest of a band's metric takes to open.
+var recentNames = sizedcache.New[string, []byte](8 << 20)
+
+func appendUnpacked(dst, packed []byte) ([]byte, error) {
+	const entryBytes = 160
+	text, known := recentNames.Get(unsafe.String(unsafe.SliceData(packed), len(packed)))
+	if known {
+		return append(dst, text...), nil
+	}
+	all, err := unpacker.DecodeAll(packed, dst)
+	text = all[min(len(dst), len(all)):]
+	if err == nil && len(text) <= longText {
+		recentNames.Add(string(packed), bytes.Clone(text), int64(entryBytes+len(packed)+len(text)))
+	}
+	return all, err
 }
 
 // streamNames visits those before some place, in little memory.

@@ -1,6 +1,7 @@
 package series
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -35,6 +36,12 @@ type Sieve struct {
 	bands   map[*band]*siftedBand
 	// taken has the metrics of each vocabulary that were of interest when the sieve last met it.
 	taken map[vocabularyID][]siftedMetric
+	// lastDirectory has the same for the names of metrics that it last read from a band.
+	lastDirectory struct {
+		prefixes []byte
+		taken    []siftedMetric
+		counted  int // on the meter
+	}
 	// These have been turned down: the stored names of a metric, and the series of heads by their numbers.
 	dullNames  map[string]bool
 	dullSeries map[*Dictionary][]bool
@@ -229,10 +236,7 @@ func (s *Sieve) takenIn(b *band) (all []siftedMetric, err error) {
 	}
 	v := s.room.vocabulary(id)
 	if v == nil {
-		err = s.open(b)
-		for m := 0; err == nil && m < s.cursor.metrics; m++ {
-			all = s.appendTaken(all, siftedMetric{name: strings.TrimSuffix(string(s.cursor.prefix(m)), prefixEnd)})
-		}
+		all, err = s.takenByName(b)
 		if err == nil && len(all) > 0 && s.TakesLabels != nil && id != &noVocabulary {
 			v, err = s.cursor.readVocabulary(s.room)
 		}
@@ -246,6 +250,24 @@ func (s *Sieve) takenIn(b *band) (all []siftedMetric, err error) {
 	}
 	s.taken[v.id] = slices.Clone(all)
 	return all, s.take(bytesOfSifted(all))
+}
+
+// takenByName is takenIn without the band's vocabulary.
+func (s *Sieve) takenByName(b *band) ([]siftedMetric, error) {
+	err := s.open(b)
+	if err != nil {
+		return nil, err
+	}
+	c, last := s.cursor, &s.lastDirectory
+	if bytes.Equal(c.prefixes, last.prefixes) {
+		last.taken = slices.DeleteFunc(last.taken, func(m siftedMetric) bool { return !s.takes(&m) })
+		return slices.Clone(last.taken), nil
+	}
+	last.prefixes, last.taken = append(last.prefixes[:0], c.prefixes...), last.taken[:0]
+	for m := range c.metrics {
+		last.taken = s.appendTaken(last.taken, siftedMetric{name: strings.TrimSuffix(string(c.prefix(m)), prefixEnd)})
+	}
+	return slices.Clone(last.taken), s.raise(&last.counted, len(last.prefixes)+bytesOfSifted(last.taken))
 }
 
 func (s *Sieve) appendTaken(all []siftedMetric, m siftedMetric) []siftedMetric {

@@ -62,6 +62,31 @@ func TestASieveOffersTheSameMetricsWhereverSeriesAreKept(t *testing.T) {
 	}
 }
 
+func TestASieveTellsBandsOfOtherMetricsApart(t *testing.T) {
+	s := &Sieve{Takes: func(metric string) bool { return metric != "b" }}
+	for _, metrics := range []string{"a b c", "a b c", "a b d", "ab d", "a b c"} {
+		var all []scrape.Series
+		for metric := range strings.FieldsSeq(metrics) {
+			all = append(all, scrape.Series(metric+prefixEnd))
+		}
+		list, err := scrape.NewList(all)
+		if err != nil {
+			t.Fatal(err)
+		}
+		run := model.Fact{Period: 60_000, Step: 60_000, Values: []float64{0}, Scrapes: []scrape.Scrape{{List: list, Values: make([]float64, len(all))}}}
+		head, _ := (*Head)(nil).With(new(Dictionary), &run)
+		var got []string
+		err = s.Sift(Stored{Files: []*File{fileOf(t, []Stored{{Head: head}})}}, model.Always, nil, func(metric string) error {
+			got = append(got, metric)
+			return nil
+		})
+		want := slices.DeleteFunc(strings.Fields(metrics), func(metric string) bool { return metric == "b" })
+		if err != nil || !slices.Equal(got, want) {
+			t.Errorf("a band of %s gives %q: %v", metrics, got, err)
+		}
+	}
+}
+
 func TestBandsShareAVocabularyOnlyIfTheirLabelsAreTheSame(t *testing.T) {
 	room := NewRoom(64 << 20)
 	for i, label := range []string{"cpu", "site", "cpu", "site"} {
