@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
@@ -30,10 +31,13 @@ type ranking struct {
 	places []uint32
 	// openings has the JSON with which each machine's reports begin, side by side. That of a place ends at its index in ends.
 	openings string
-	ends     []uint32
+	ends     []openingEnd
 	// naming is that of the catalogs for which it holds.
 	naming uint64
 }
+
+// openingEnd repeats the machine of an opening, so that reports in order need no look at the places.
+type openingEnd struct{ id, at uint32 }
 
 type namedMachine struct {
 	name string
@@ -84,13 +88,20 @@ func (d *directory) Name(id uint32) (name string, term int) {
 }
 
 func (d *directory) Openings(texts []string, of []subanswer.Report) {
-	known := d.known
+	known, place := d.known, uint32(0)
 	for i, r := range of {
-		place := known.place(r.Machine)
+		place++
+		if int(place) >= len(known.ends) || known.ends[place].id != r.Machine {
+			place = known.place(r.Machine)
+		}
 		if place > 0 {
-			texts[i] = known.openings[known.ends[place-1]:known.ends[place]]
+			texts[i] = known.opening(place)
 		}
 	}
+}
+
+func (r *ranking) opening(place uint32) string {
+	return r.openings[r.ends[place-1].at:r.ends[place].at]
 }
 
 // byName appends items to sorted, in the order of their machines' names and terms. No two may have
@@ -120,6 +131,10 @@ func byPlace[T any](sorted []T, known *ranking, items []T, machine func(*T) uint
 	defer slotLists.Put(slots)
 	defer placeSets.Put(taken)
 	clear(taken)
+	if len(items) > places/8 { // in order they come from memory many times as quickly
+		vector.Prefetch(known.places)
+		vector.Prefetch(slots)
+	}
 	for i := range items {
 		place := known.place(machine(&items[i]))
 		slots[place] = uint32(i)
@@ -182,16 +197,16 @@ func (o *machineOrder) learn(snapshot *inventory.Snapshot) *ranking {
 	for _, m := range r.sorted {
 		lastID = max(lastID, m.id)
 	}
-	r.places, r.ends = make([]uint32, lastID+1), make([]uint32, len(r.sorted)+1)
+	r.places, r.ends = make([]uint32, lastID+1), make([]openingEnd, len(r.sorted)+1)
 	openings := make([]byte, 0, len(old.openings))
 	for i, m := range r.sorted {
 		was := old.place(m.id)
 		if was > 0 && old.sorted[was-1] == m {
-			openings = append(openings, old.openings[old.ends[was-1]:old.ends[was]]...)
+			openings = append(openings, old.opening(was)...)
 		} else {
 			openings = render.AppendOpening(openings, m.name, int(m.term))
 		}
-		r.places[m.id], r.ends[i+1] = uint32(i+1), uint32(len(openings))
+		r.places[m.id], r.ends[i+1] = uint32(i+1), openingEnd{m.id, uint32(len(openings))}
 	}
 	r.openings = string(openings)
 	if known := o.known.Load(); known == nil || known.naming <= r.naming {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,19 +20,31 @@ type Exposed struct {
 	Bytes  []byte
 	mapped bool
 	stamp  stamp
+	// seenAt is one more than the descriptor through which the file was last looked at, or 0.
+	seenAt atomic.Int64
+	closed atomic.Bool
 }
 
 // stamp differs once anybody has written to a file.
 type stamp struct {
-	inode    uint64
-	size     int64
-	modified unix.Timespec
+	device, inode uint64
+	size          int64
+	modified      unix.Timespec
 }
 
-func stampOf(f File) (s stamp, _ error) {
+func stampAt(fd int) (stamp, error) {
 	var info unix.Stat_t
-	err := f.Control(func(fd int) error { return unix.Fstat(fd, &info) })
-	return stamp{info.Ino, info.Size, info.Mtim}, err
+	err := unix.Fstat(fd, &info)
+	return stamp{uint64(info.Dev), info.Ino, info.Size, info.Mtim}, err //nolint:unconvert // its type differs among systems
+}
+
+func (e *Exposed) stampNow() (s stamp, _ error) {
+	err := e.Control(func(fd int) (err error) {
+		e.seenAt.Store(int64(fd) + 1)
+		s, err = stampAt(fd)
+		return err
+	})
+	return s, err
 }
 
 // Expose opens a file. If its file system cannot map it, all of it is read.
@@ -41,7 +54,7 @@ func Expose(fs FS, name string) (*Exposed, error) {
 		return nil, err
 	}
 	e := &Exposed{File: f}
-	e.stamp, err = stampOf(f)
+	e.stamp, err = e.stampNow()
 	switch {
 	case errors.Is(err, errors.ErrUnsupported):
 		err = e.readWhole()
@@ -74,8 +87,22 @@ func (e *Exposed) readWhole() error {
 
 // Unchanged tells whether the file is open, and nobody has written to it since it was exposed.
 func (e *Exposed) Unchanged() bool {
-	now, err := stampOf(e.File)
+	// Holding the descriptor costs as much as the question to the system. If it is another file's by now, that has another stamp.
+	seenAt := e.seenAt.Load()
+	if seenAt > 0 && !e.closed.Load() {
+		now, err := stampAt(int(seenAt - 1))
+		if err == nil && now == e.stamp {
+			return true
+		}
+	}
+	now, err := e.stampNow()
 	return err == nil && now == e.stamp || errors.Is(err, errors.ErrUnsupported)
+}
+
+// Close closes the file.
+func (e *Exposed) Close() error {
+	e.closed.Store(true)
+	return e.File.Close()
 }
 
 // Cached tells whether some bytes can be looked at without the disk.

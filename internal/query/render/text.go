@@ -211,6 +211,9 @@ func (t *Text) appendPiece(b []byte, piece int) []byte {
 		if (item-first)%seriesTogether == 0 && t.seriesItems == len(a.Groups) {
 			a.prefetchSeries(a.Groups[item:min(item+seriesTogether, end, t.seriesItems)])
 		}
+		if item+1 < min(end, t.seriesItems) && t.seriesItems == len(a.Groups) && len(a.Groups[item+1].Data) <= mostPrefetched {
+			vector.Prefetch(a.Groups[item+1].Data)
+		}
 		b, err = t.appendSeries(b, s, item)
 	}
 	appendReports := a.appendJSONReports
@@ -231,6 +234,9 @@ func (t *Text) appendPiece(b []byte, piece int) []byte {
 	}
 	return b
 }
+
+// mostPrefetched is the most bytes of columns that memory is asked for while the series before is spelled.
+const mostPrefetched = 8 << 10
 
 const beforeReports = `],"sources":[`
 

@@ -5,7 +5,9 @@ import (
 	"context"
 	"slices"
 	"time"
+	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
@@ -41,6 +43,9 @@ func (s *scan) divideTotals(keeper *totals.Keeper, idleCores int) (total time.Du
 	}
 	sheaves := make([]sheaf, 0, len(s.Selected))
 	var left []catalog.Selected
+	for i := range s.Selected {
+		vector.PrefetchAt(unsafe.SliceData(s.Selected[i].Sources))
+	}
 	for i := range s.Selected {
 		rest := s.Selected[i]
 		if len(rest.Sources) > 0 {
