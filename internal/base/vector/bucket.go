@@ -191,7 +191,7 @@ func (h *Bucket) TakeLane(a *Absence) {
 		figures[Observed], figures[Lower], figures[Upper] = v, choose(a.AtLimit[0], low, v), choose(a.AtLimit[1], high, v)
 	}
 	for which, figure := range figures[:Complete] {
-		h.Least[which], h.Greatest[which] = choose(figure < h.Least[which], figure, h.Least[which]), choose(figure > h.Greatest[which], figure, h.Greatest[which])
+		h.Least[which], h.Greatest[which] = min(figure, h.Least[which]), max(figure, h.Greatest[which])
 	}
 	h.holed++
 }

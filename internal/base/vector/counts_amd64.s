@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // Packing leaves the first two of each four counts in one half of a vector, and the last two in the other. Once
@@ -66,5 +67,38 @@ compare:
 	ABOVE(one+24(FP))
 	ABOVE(two+32(FP))
 	ABOVE(three+40(FP))
+	VZEROUPPER
+	RET
+
+// func shortfallKernel(s *Shortfall, counts *float64, n int, slots float64, before, after *BucketLanes)
+TEXT ·shortfallKernel(SB), NOSPLIT, $0-48
+	MOVQ         s+0(FP), DI
+	MOVQ         counts+8(FP), SI
+	MOVQ         n+16(FP), CX
+	VBROADCASTSD slots+24(FP), Z12
+	MOVQ         before+32(FP), R8
+	MOVQ         after+40(FP), R9
+	MOVQ         $0x3ff0000000000000, AX
+	VPBROADCASTQ AX, Z13
+	LEAQ         Shortfall_Totals(DI), DX
+	XORL         AX, AX
+
+loop:
+	VMOVUPD  (SI), Z0
+	VADDPD   (DX), Z0, Z1
+	VMOVUPD  Z1, (DX)
+	VPTESTMQ Z0, Z0, K3
+	KMOVB    K3, Shortfall_Seen(DI)(AX*1)
+	KMOVB    (R8)(AX*1), K1
+	KMOVB    (R9)(AX*1), K2
+	VADDPD   Z13, Z0, K1, Z0
+	VADDPD   Z13, Z0, K2, Z0
+	VCMPPD   $1, Z12, Z0, K3
+	KMOVB    K3, Shortfall_Short(DI)(AX*1)
+	ADDQ     $64, SI
+	ADDQ     $64, DX
+	INCL     AX
+	SUBQ     $8, CX
+	JG       loop
 	VZEROUPPER
 	RET

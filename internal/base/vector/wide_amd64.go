@@ -25,3 +25,6 @@ func wideSweepKernel(s *Sweep, t, rest *Tally, changes *uint16, stride, rows int
 //
 //go:noescape
 func widePourKernel(counts, values *float64, t *Tally, s *Scaling, first, n int, by Combiner)
+
+//go:noescape
+func shortfallKernel(s *Shortfall, counts *float64, n int, slots float64, before, after *BucketLanes)

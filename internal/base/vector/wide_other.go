@@ -13,3 +13,7 @@ func wideSweepKernel(*Sweep, *Tally, *Tally, *uint16, int, int, uint64, uint64) 
 }
 
 func widePourKernel(*float64, *float64, *Tally, *Scaling, int, int, Combiner) { panic("no kernel") }
+
+func shortfallKernel(*Shortfall, *float64, int, float64, *BucketLanes, *BucketLanes) {
+	panic("no kernel")
+}

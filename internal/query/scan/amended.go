@@ -124,13 +124,14 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets, first
 		}
 		window := g.Bucket(i)
 		holes := list.touching(window)
-		var k known
 		switch {
 		case len(holes) == 0:
 		case allStand:
-			s.AddAbsent(&k.absent, holes, window)
-			f.addAbsent(column, row, b, i, &k.absent, holes[len(holes)-1].From)
+			var absent model.Bucket
+			s.AddAbsent(&absent, holes, window)
+			f.addAbsent(column, row, b, i, &absent, holes[len(holes)-1].From)
 		default:
+			var k known
 			err := f.learn(&k, index, window, holes, storedAt(b, i*b.Stride+column), stats[f.Over])
 			if err != nil {
 				return err

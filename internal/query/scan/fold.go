@@ -2,7 +2,6 @@ package scan
 
 import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -24,7 +23,6 @@ type folder struct {
 
 	panes    panes
 	table    tile.Table
-	stored   [tile.MaxColumns]float64
 	touched  model.Sieve
 	silences silences
 	seams    seams
@@ -110,10 +108,9 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 // addColumns adds the sources from some index on, which are the columns of some buckets.
 func (f *folder) addColumns(b *tile.Buckets, first int, rows []uint8) error {
 	f.holed, f.irregular = buffers.Sized(f.holed, f.grid.Buckets), buffers.Sized(f.irregular, f.grid.Buckets+1)
-	sources, stored := f.sources[first:first+len(rows)], f.stored[:len(rows)]
+	sources := f.sources[first : first+len(rows)]
 	clear(f.holed)
 	clear(f.irregular)
-	clear(stored)
 	f.clearListed()
 	f.members = f.members[:0]
 	l := &f.lanes
@@ -136,7 +133,6 @@ func (f *folder) addColumns(b *tile.Buckets, first int, rows []uint8) error {
 	}
 	for i := range f.holed {
 		l.moveTo(i * b.Stride)
-		vector.Add(stored, stored, l.sums.Counts)
 		if from, to := f.panes.edgesOf(i); f.table.Period != 0 {
 			l.cut(&f.table.Cut[from], &f.table.Cut[to], &f.irregular[i])
 		} else { // no source is regular
@@ -148,7 +144,7 @@ func (f *folder) addColumns(b *tile.Buckets, first int, rows []uint8) error {
 		}
 		f.addListed(i)
 	}
-	for column, n := range stored {
+	for column, n := range l.counts.Totals[:len(rows)] {
 		sources[column].stored += int64(n)
 	}
 	l.sources = nil

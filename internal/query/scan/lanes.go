@@ -29,6 +29,7 @@ type bucketLanes struct {
 	// The sums' lanes are Outside if they have a reading in a slot that the bucket touches, but before it or after it. They are
 	// Doubtful if they have none in a slot that its first or last edge cuts.
 	sums   vector.Bucket
+	counts vector.Shortfall
 	digest vector.Digest
 	room   [vector.BucketPages]pageLanes
 	pages  []pageLanes
@@ -66,6 +67,7 @@ type blank struct {
 // begin prepares for the buckets of some sources, which are at most so wide.
 func (b *bucketLanes) begin(table *tile.Buckets, sources []source, over model.Over, period, width int64) {
 	b.table, b.sources, b.over, b.period = table, sources, over, period
+	clear(b.counts.Totals[:len(sources)])
 	b.pages = b.room[:(len(sources)-1)/tile.Lanes+1]
 	for i := range b.pages {
 		p := &b.pages[i]
@@ -134,12 +136,12 @@ func (b *bucketLanes) cut(from, to *tile.CutSlot, changed *tile.Set) {
 		cutLast, end = math.MaxUint64, end+1
 	}
 	b.sums.Slots, b.lastSlot = float64(end-first), (end-1)*b.period
+	b.counts.Take(b.sums.Counts, len(b.sources), b.sums.Slots, (*vector.BucketLanes)(&from.Early), (*vector.BucketLanes)(&to.Late))
 	for i := range b.pages {
 		p, before, after := &b.pages[i], from.Early[i], to.Late[i]
 		p.Outside[0], p.Outside[1], p.regular = before, after, p.regular^changed[i]
 		p.Doubtful[0], p.Doubtful[1] = cutFirst&^(before|from.Late[i]), cutLast&^(to.Early[i]|after)
-		one, two, three, seen := vector.Short(p.of(b.sums.Counts), b.sums.Slots, p.all)
-		p.seen, p.holed = seen, p.regular&(three|two&^(before&after)|one&^(before|after))
+		p.seen, p.holed = b.counts.Seen[i]&p.all, b.counts.Short[i]&p.all&p.regular
 	}
 }
 
