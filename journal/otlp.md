@@ -17,4 +17,7 @@ The stop was a tail, which the retries filled. The first scrape was older than t
 
 Points of one scraper get one time if they lie within a second, since a scraper may read the clock for each of its metrics. A batch that is split between two such metrics gives two scrapes, and neither is whole.
 
+**A second reader tried 19 stories, and four gave a complete total that was too low.** One name that could not be translated, even of a metric that nobody selects, got the whole request a 400, and a collector then drops its batch with every host in it.
+Such names now get a fallback, and a malformed point is an unknown value. And two points that came to share a series counted once if their values were equal. Both are now unknown.
+
 **Not checked.** The seeded world sends no OTLP, though it draws the senders without `up` that this becomes. Speed was not measured.

@@ -1,7 +1,7 @@
 package otlp
 
 import (
-	"errors"
+	"fmt"
 	"iter"
 	"math"
 
@@ -29,51 +29,49 @@ func (t *translator) addMetric(m pmetric.Metric) error {
 	case pmetric.MetricTypeSummary:
 		return addPoints(t, m, otlptranslator.MetricTypeSummary, m.Summary().DataPoints().All(), false, quantiles)
 	case pmetric.MetricTypeExponentialHistogram:
-		whole := func(pmetric.ExponentialHistogramDataPoint) ([]part, error) { return []part{{}}, nil }
+		whole := func(pmetric.ExponentialHistogramDataPoint) ([]part, bool) { return []part{{}}, false }
 		return addPoints(t, m, otlptranslator.MetricTypeExponentialHistogram, m.ExponentialHistogram().DataPoints().All(), true, whole)
 	case pmetric.MetricTypeEmpty:
 	}
 	return nil
 }
 
+// addPoints leaves the value of a point unknown if it is not sound. An error for that would make a collector drop its whole batch.
 func addPoints[P point](
-	t *translator, m pmetric.Metric, kind otlptranslator.MetricType, points iter.Seq2[int, P], unstorable bool, partsOf func(P) ([]part, error),
+	t *translator, m pmetric.Metric, kind otlptranslator.MetricType, points iter.Seq2[int, P], unstorable bool, partsOf func(P) (_ []part, sound bool),
 ) error {
 	name, err := metricNamer.Build(otlptranslator.Metric{Name: m.Name(), Unit: m.Unit(), Type: kind})
-	if err != nil {
-		return err
+	if err != nil { // nothing is left of it in Prometheus's letters
+		name = fmt.Sprintf("metric_%x", m.Name())
 	}
 	for _, p := range points {
-		parts, err := partsOf(p)
-		if err == nil {
-			err = t.add(name, p, unstorable, parts...)
-		}
-		if err != nil {
+		parts, sound := partsOf(p)
+		if err := t.add(name, p, unstorable || !sound, parts...); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func number(p pmetric.NumberDataPoint) ([]part, error) {
+func number(p pmetric.NumberDataPoint) ([]part, bool) {
 	switch p.ValueType() {
 	case pmetric.NumberDataPointValueTypeInt:
-		return []part{{value: float64(p.IntValue())}}, nil
+		return []part{{value: float64(p.IntValue())}}, true
 	case pmetric.NumberDataPointValueTypeDouble:
-		return []part{{value: p.DoubleValue()}}, nil
+		return []part{{value: p.DoubleValue()}}, true
 	case pmetric.NumberDataPointValueTypeEmpty:
 	}
-	return []part{{value: math.NaN()}}, nil
+	return []part{{value: math.NaN()}}, true
 }
 
-func buckets(p pmetric.HistogramDataPoint) ([]part, error) {
+func buckets(p pmetric.HistogramDataPoint) ([]part, bool) {
 	bounds, counts := p.ExplicitBounds(), p.BucketCounts()
-	if counts.Len() != bounds.Len()+1 && counts.Len()+bounds.Len() > 0 {
-		return nil, errors.New("a histogram needs one count more than it has bounds")
-	}
 	parts := []part{{suffix: "_count", value: float64(p.Count())}, {"_bucket", bound("le", math.Inf(1)), float64(p.Count())}}
 	if p.HasSum() {
 		parts = append(parts, part{suffix: "_sum", value: p.Sum()})
+	}
+	if counts.Len() != bounds.Len()+1 {
+		return parts, counts.Len()+bounds.Len() == 0
 	}
 	var below uint64
 	for i, le := range bounds.All() {
@@ -82,13 +80,13 @@ func buckets(p pmetric.HistogramDataPoint) ([]part, error) {
 			parts = append(parts, part{"_bucket", bound("le", le), float64(below)})
 		}
 	}
-	return parts, nil
+	return parts, true
 }
 
-func quantiles(p pmetric.SummaryDataPoint) ([]part, error) {
+func quantiles(p pmetric.SummaryDataPoint) ([]part, bool) {
 	parts := []part{{suffix: "_count", value: float64(p.Count())}, {suffix: "_sum", value: p.Sum()}}
 	for _, q := range p.QuantileValues().All() {
 		parts = append(parts, part{"", bound("quantile", q.Quantile()), q.Value()})
 	}
-	return parts, nil
+	return parts, true
 }

@@ -27,7 +27,7 @@ var ErrTooLarge = errors.New("the request is too large when its labels are writt
 // Translation is a request as remote write has it. Each series has one sample, or one histogram for a point that cannot be stored.
 type Translation struct {
 	prompb.WriteRequest
-	// Unstorable counts the deltas and exponential histograms.
+	// Unstorable counts the points whose values are left out: deltas, exponential or malformed histograms, and twins.
 	Unstorable int
 	// OneResourceEach says that no job and instance has two resources, which could be two collectors' copies of each other.
 	OneResourceEach bool
@@ -63,15 +63,13 @@ func Translate(metrics pmetric.Metrics, together int64, room int) (*Translation,
 	}
 	for _, places := range t.series {
 		t.align(places, together)
+		t.doubtTwins(places)
 	}
 	return &t.Translation, nil
 }
 
 func (t *translator) addScope(resource pcommon.Map, scope pmetric.ScopeMetrics) error {
-	labels, err := withAttributes(nil, resource)
-	if err != nil {
-		return err
-	}
+	labels := withAttributes(nil, resource)
 	service := labels["service_name"]
 	if namespace := labels["service_namespace"]; namespace != "" && service != "" {
 		service = namespace + "/" + service
@@ -82,10 +80,7 @@ func (t *translator) addScope(resource pcommon.Map, scope pmetric.ScopeMetrics) 
 	}
 	t.resources[t.exporter] = labels
 
-	t.common, err = withAttributes(labels, scope.Scope().Attributes())
-	if err != nil {
-		return err
-	}
+	t.common = withAttributes(labels, scope.Scope().Attributes())
 	delete(t.common, "service_instance_id")
 	if service != "" {
 		delete(t.common, "service_name")
@@ -95,22 +90,15 @@ func (t *translator) addScope(resource pcommon.Map, scope pmetric.ScopeMetrics) 
 	t.common["job"], t.common["instance"] = t.exporter[0], t.exporter[1]
 	for _, metric := range scope.Metrics().All() {
 		if err := t.addMetric(metric); err != nil {
-			return fmt.Errorf("the metric %.100q: %w", metric.Name(), err)
+			return err
 		}
-	}
-	return t.checkRoom()
-}
-
-func (t *translator) checkRoom() error {
-	if t.room < 0 {
-		return ErrTooLarge
 	}
 	return nil
 }
 
 // withAttributes returns a copy of some labels, with attributes added. Values that come to share a name are joined, so that no
 // two series become one.
-func withAttributes(labels map[string]string, attributes pcommon.Map) (map[string]string, error) {
+func withAttributes(labels map[string]string, attributes pcommon.Map) map[string]string {
 	texts := make(map[string]string, attributes.Len())
 	for key, v := range attributes.All() {
 		texts[key] = v.AsString()
@@ -119,8 +107,8 @@ func withAttributes(labels map[string]string, attributes pcommon.Map) (map[strin
 	maps.Copy(all, labels)
 	for _, key := range slices.Sorted(maps.Keys(texts)) {
 		name, err := namer.Build(key)
-		if err != nil {
-			return nil, err
+		if err != nil { // nothing is left of it in Prometheus's letters
+			name = fmt.Sprintf("key_%x", key)
 		}
 		if slices.Contains([]string{"__name__", "job", "instance", "le", "quantile"}, name) {
 			name = "exported_" + name
@@ -131,7 +119,7 @@ func withAttributes(labels map[string]string, attributes pcommon.Map) (map[strin
 			all[name] = texts[key]
 		}
 	}
-	return all, nil
+	return all
 }
 
 // point is what all kinds of data point have.
@@ -150,10 +138,7 @@ type part struct {
 
 // add appends the series of a point. If that is unstorable, they have no value.
 func (t *translator) add(name string, p point, unstorable bool, parts ...part) error {
-	labels, err := withAttributes(t.common, p.Attributes())
-	if err != nil {
-		return err
-	}
+	labels := withAttributes(t.common, p.Attributes())
 	if unstorable {
 		t.Unstorable++
 	}
@@ -174,8 +159,8 @@ func (t *translator) add(name string, p point, unstorable bool, parts ...part) e
 			series.Samples = []prompb.Sample{{Timestamp: at, Value: part.value}}
 		}
 		t.room -= series.Size()
-		if err := t.checkRoom(); err != nil {
-			return err
+		if t.room < 0 {
+			return ErrTooLarge
 		}
 		t.series[t.exporter], t.Timeseries = append(t.series[t.exporter], len(t.Timeseries)), append(t.Timeseries, series)
 	}
@@ -199,6 +184,26 @@ func (t *translator) align(places []int, together int64) {
 			first = *at(place)
 		}
 		*at(place) = first
+	}
+}
+
+// doubtTwins takes the values from the series at some places that have come to share their labels and their time.
+// They were different things, and would pass for one that was sent twice.
+func (t *translator) doubtTwins(places []int) {
+	first := map[string]int{}
+	for _, place := range places {
+		series := &t.Timeseries[place]
+		at := *timeOf(series)
+		key, _ := (&prompb.TimeSeries{Labels: series.Labels, Samples: []prompb.Sample{{Timestamp: at}}}).Marshal() // it cannot fail
+		twin, seen := first[string(key)]
+		if !seen {
+			first[string(key)] = place
+			continue
+		}
+		for _, s := range []*prompb.TimeSeries{series, &t.Timeseries[twin]} {
+			t.Unstorable += len(s.Samples)
+			s.Samples, s.Histograms = nil, []prompb.Histogram{{Timestamp: at}}
+		}
 	}
 }
 

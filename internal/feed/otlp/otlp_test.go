@@ -60,6 +60,11 @@ func TestMetricsGetPrometheusNamesAndKeepTheirIdentity(t *testing.T) {
 			"h_bucket le=+Inf @5000 6|h_bucket le=0.5 @5000 1|h_bucket le=1 @5000 3|h_count @5000 6|h_sum @5000 9"},
 		{host, `{"name":"s","summary":{"dataPoints":[{` + at + `,"count":"6","sum":9,"quantileValues":[{"quantile":0.5,"value":2}]}]}}`,
 			"s quantile=0.5 @5000 2|s_count @5000 6|s_sum @5000 9"},
+		{host, `{"name":"h","histogram":{"aggregationTemporality":2,"dataPoints":[{` + at + `,"explicitBounds":[1,2],"bucketCounts":["1"]}]}}`,
+			"h_bucket le=+Inf @5000|h_count @5000"},
+		{host, `{"name":"数","gauge":{"dataPoints":[{` + at + `,"asInt":"7",` + attributes("..", "v") + `}]}}`, "metric_e695b0 key_2e2e=v @5000 7"},
+		{host, `{"name":"g","gauge":{"dataPoints":[{` + at + `,"asInt":"7",` + attributes("a.b", "v") + `},{` + at + `,"asInt":"7",` + attributes("a_b", "v") + `}]}}`,
+			"g a_b=v @5000|g a_b=v @5000"},
 		{attributes("service.name", "web", "service.namespace", "shop", "service.instance.id", "i", "zone", "z"),
 			`{"name":"g","gauge":{"dataPoints":[{` + at + `,"asInt":"7"}]}}`, "g instance=i job=shop/web otel_scope_name=a/b/cpu zone=z @5000 7"},
 	} {
@@ -70,8 +75,5 @@ func TestMetricsGetPrometheusNamesAndKeepTheirIdentity(t *testing.T) {
 		if _, err := translate(t, c.resource, c.metric, 10); !errors.Is(err, ErrTooLarge) {
 			t.Errorf("%s\ngives %v in too little room", c.metric, err)
 		}
-	}
-	if _, err := translate(t, host, `{"name":"h","histogram":{"dataPoints":[{"explicitBounds":[1,2],"bucketCounts":["1"]}]}}`, 1<<20); err == nil {
-		t.Error("a histogram that lacks counts was taken")
 	}
 }

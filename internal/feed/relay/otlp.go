@@ -40,10 +40,8 @@ func (r *Relay) export(w http.ResponseWriter, req *http.Request) (status int, er
 			return nil, status, err
 		}
 		translated, err := otlp.Translate(metrics, min(oneCollection, in.interval/4), maxBody)
-		if errors.Is(err, otlp.ErrTooLarge) {
+		if err != nil {
 			return nil, http.StatusRequestEntityTooLarge, err
-		} else if err != nil {
-			return nil, http.StatusBadRequest, err
 		}
 		body, err := translated.Marshal()
 		unstorable, in.packet = translated.Unstorable, packet{body: string(snappy.Encode(nil, body))}
@@ -56,7 +54,8 @@ func (r *Relay) export(w http.ResponseWriter, req *http.Request) (status int, er
 	}
 	var reasons []error
 	if unstorable > 0 {
-		reasons = append(reasons, errors.New("deltas and exponential histograms are not stored: send cumulative sums and explicit buckets"))
+		reasons = append(reasons, errors.New("deltas, exponential or malformed histograms, and points that share a series and a time are not stored: "+
+			"send cumulative sums and explicit buckets"))
 	}
 	w.Header().Set("Content-Type", kind)
 	_, _ = w.Write(otlpReply(kind, unstorable+in.unwritten, errors.Join(append(reasons, in.failure())...))) // the sender tries again if this is lost
