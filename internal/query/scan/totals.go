@@ -60,7 +60,7 @@ func (s *scan) divideTotals(keeper *totals.Keeper, idleCores int) (total time.Du
 	}
 	s.Selected, s.audits = left, keeper.Audit
 	s.summed = &totals.Question{Grid: s.Grid, Then: s.Then, Inventory: s.Inventory, Reports: !s.CellsOnly}
-	s.orderSheaves(sheaves)
+	slices.SortStableFunc(sheaves, func(a, b sheaf) int { return cmp.Compare(a.group.member, b.group.member) })
 	for i := range sheaves {
 		total += sheaves[i].cost
 	}
@@ -78,43 +78,6 @@ func (s *scan) divideTotals(keeper *totals.Keeper, idleCores int) (total time.Du
 		s.tasks = append(s.tasks, t)
 	}
 	return total
-}
-
-// orderSheaves puts the sheaves of each group together. They come slice by slice. Where several groups share each slice, that
-// holds only for a few slices at a time, so that all but the first group find the records in a core's cache.
-func (s *scan) orderSheaves(sheaves []sheaf) {
-	const cachedDays, fewestSlices = 96, 2 // of slices
-	together := len(sheaves)
-	if s.LevelReduction().Additive() && !slices.Contains(s.By, catalog.SiteLabel) && isShared(sheaves) {
-		together = max(cachedDays/int(s.days()), fewestSlices)
-	}
-	for len(sheaves) > 0 {
-		n := 1
-		for left := together; n < len(sheaves); n++ {
-			left -= min(one(sheaves[n].Roster != sheaves[n-1].Roster), 1)
-			if left == 0 {
-				break
-			}
-		}
-		slices.SortStableFunc(sheaves[:n], func(a, b sheaf) int { return cmp.Compare(a.group.member, b.group.member) })
-		sheaves = sheaves[n:]
-	}
-}
-
-func one(b bool) int {
-	if b {
-		return 1
-	}
-	return 0
-}
-
-// isShared tells whether the slices have two sheaves each, or nearly.
-func isShared(sheaves []sheaf) bool {
-	later := 0
-	for i := 1; i < len(sheaves); i++ {
-		later += one(sheaves[i].Roster == sheaves[i-1].Roster)
-	}
-	return 3*later > len(sheaves)
 }
 
 // takeSheaves appends the sheaves of a slice, and returns the sources that are left.

@@ -90,30 +90,18 @@ func (a *adder) reset(p *plan, e extent, values bool) {
 // Where the totals of those days are not nil, they stand for the records.
 func (a *adder) addSheaf(records, next []*record, parts []*part, totals []*dayTotal) {
 	a.passed, a.doubts = sums{}, a.doubts[:0]
-	// This returns the record that is read so many days from the first, if any, and its day in the plan.
-	read := func(day int) (*record, int) {
+	ahead := func(day int) (*record, []stop) {
 		switch {
 		case day >= len(records)+len(next) || totals[day] != nil:
-			return nil, 0
-		case day < len(records):
-			return records[day], day
-		}
-		return next[day-len(records)], day - len(records)
-	}
-	ahead := func(day int) (*record, []stop) {
-		r, own := read(day)
-		if r == nil || a.isCounted(parts[day], own) {
 			return nil, nil
+		case day < len(records):
+			return records[day], a.stopsOf(day)
 		}
-		return r, a.stopsOf(own)
+		return next[day-len(records)], a.stopsOf(day - len(records))
 	}
 	for day, r := range records {
-		later, _ := read(day + 4)
+		later, _ := ahead(day + 4)
 		vector.PrefetchAt(later)
-		later, own := read(day + 2)
-		if later != nil && a.isCounted(parts[day+2], own) {
-			parts[day+2].prefetchCounted(later, a.values)
-		}
 		prefetchHours(ahead(day + 2))
 		next, stops := ahead(day + 1)
 		// The kernel asks for all of the next record bit by bit, which keeps the processor busy meanwhile.
@@ -121,8 +109,8 @@ func (a *adder) addSheaf(records, next []*record, parts []*part, totals []*dayTo
 			a.prefetchLists(next, stops)
 			next = nil
 		}
-		following, _ := ahead(day + 1)
-		if following != nil {
+		if day+1 < len(parts) {
+			following, _ := ahead(day + 1)
 			parts[day+1].prefetch(following, a.values)
 		}
 		if totals[day] != nil {
@@ -131,11 +119,7 @@ func (a *adder) addSheaf(records, next []*record, parts []*part, totals []*dayTo
 			continue
 		}
 		a.part = parts[day]
-		if a.isCounted(a.part, day) && r.simple {
-			a.addCounted(r, day)
-		} else {
-			a.add(a.sifted(r, day), next, a.stopsOf(day))
-		}
+		a.add(a.sifted(r, day), next, a.stopsOf(day))
 	}
 	a.add(nil, nil, a.stops[a.days[len(records)]:])
 }

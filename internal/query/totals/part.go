@@ -17,8 +17,6 @@ type part struct {
 	// ranks has the rank of each of the sheaf's lanes, which are so many.
 	ranks Lanes
 	lanes int64
-	// counted tells that the lanes' counts say all that their pieces do of a whole day, since none is intricate or has sparse gaps.
-	counted bool
 }
 
 func newPart(of *cast, lanes Lanes, b branches) *part {
@@ -122,7 +120,6 @@ func (w *Worker) findParts(q *Question) error {
 				return errUnserved
 			}
 			last, own = r.cast, newPart(r.cast, w.sheaf.Lanes, chosen)
-			own.counted = isEmpty(both(w.sheaf.Lanes, Either(w.sheaf.Roster.intricate, w.about.sparse)))
 			blocks |= own.blocks()
 		}
 		w.own[i] = own
@@ -191,45 +188,6 @@ func (s *sieve) siftHours(r *record, p *part, first, end int) *record {
 		s.place(r, h)
 	}
 	return &s.record
-}
-
-// isCounted tells whether a part, which may be nil, is added from its counts in some day of the plan, if its cast is simple.
-func (a *adder) isCounted(p *part, day int) bool { return p != nil && p.counted && a.isWhole(day) }
-
-// addCounted adds the adder's part of such a record.
-func (a *adder) addCounted(r *record, day int) {
-	stride := len(r.earliest)
-	unreadOf, inGapsOf, inTailsOf := r.counts[unreadSlots*stride:][:stride], r.counts[gapSlots*stride:][:stride], r.counts[tailSlots*stride:][:stride]
-	var unread, inGaps, inTails int64
-	var total sums
-	for rank := range a.part.ranks.All {
-		unread, inGaps, inTails = unread+int64(unreadOf[rank]), inGaps+int64(inGapsOf[rank]), inTails+int64(inTailsOf[rank])
-		if rank < len(r.upperOf) {
-			total.upper += int64(r.upperOf[rank]) * (int64(inGapsOf[rank]) + int64(inTailsOf[rank]))
-		}
-	}
-	total.tallies = tallies{inGaps + inTails*second, inGaps + inTails + unread*second, unread + a.part.lanes*model.Day/a.period*second}
-	total.unbounded = (inGaps + inTails) * r.simplyUnbounded()
-	if a.values {
-		total.level = a.part.before(r, dayHours)
-	}
-	a.add(nil, nil, a.stopsOf(day))
-	a.passed.addAfter(&sums{}, &total, a.each(r.scale))
-}
-
-// prefetchCounted asks memory for what [adder.addCounted] reads of a record.
-func (p *part) prefetchCounted(r *record, values bool) {
-	vector.Prefetch(r.counts[:gapsBegun*len(r.counts)/dayCounts])
-	if values && p.whole && r.hours != nil { // as in prefetchHours
-		vector.PrefetchAt(&r.hours[dayHours].before)
-	}
-	for tier := range tiers {
-		table := r.contours[tier].Table
-		if values && p.inTier(tier) != 0 {
-			vector.Prefetch(table[:1])
-			vector.Prefetch(table[len(table)-len(table)/dayHours:])
-		}
-	}
 }
 
 // sifted returns what [adder.add] needs of a record in some day of the plan.
