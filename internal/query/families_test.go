@@ -66,6 +66,32 @@ func TestSelectionsByCommonLabelsAreReadFromFamilies(t *testing.T) {
 	}
 }
 
+func TestWholeDaysOfAPartHaveEveryKindOfHole(t *testing.T) {
+	for _, hold := range []int64{1, 5} {
+		w := newTwoWays(t, 1)
+		w.serveAlone()
+		for i := range int64(24) {
+			m := labelled(int(i))
+			m.Streams = held(m.Name, "ayr", minute, hold, 0, float64(99+i%2)).Streams
+			w.declare(m)
+			first, rest := w.run(m.Name, 1, 1500+i, 3), w.run(m.Name, 1600, labelledDays*1440-100*i, 5)
+			if i == 7 { // its gap is sparse
+				rest.Seq -= 30
+			}
+			w.save(first, rest)
+		}
+		w.flushUnsealed()
+		for _, then := range []string{"avg", "max"} {
+			r := levelHours(labelledDays*24, then)
+			r.Step, r.By = wire.Day, []string{"os"}
+			w.compare(r)
+		}
+		if w.nodes[0].totals.Parts() == 0 {
+			t.Error("no family was read")
+		}
+	}
+}
+
 func TestASliceThatGrowsGetsFinerFamilies(t *testing.T) {
 	for _, stored := range []bool{false, true} {
 		t.Run(fmt.Sprint("stored=", stored), func(t *testing.T) {
