@@ -17,9 +17,8 @@ func (s *Catalog) LabelNames(at func(site string) bool) []string {
 		if !at(slice.Site) {
 			continue
 		}
-		slice.indexOnce.Do(slice.buildIndex)
-		for name := range slice.index {
-			names[name] = true
+		for _, l := range slice.labelIndex() {
+			names[l.name] = true
 		}
 	}
 	return slices.Sorted(maps.Keys(names))
@@ -44,9 +43,8 @@ func (s *Catalog) Misspelt(matchers Matchers) (_ *Matcher, nearest string) {
 			if m.Name == SiteLabel {
 				values[slice.Site] = true
 			}
-			slice.indexOnce.Do(slice.buildIndex)
-			for i := range slice.index[m.Name] {
-				values[slice.index[m.Name][i].value] = true
+			for _, p := range slice.postings(m.Name) {
+				values[p.value] = true
 			}
 		}
 		if delete(values, ""); len(values) > 0 && !values[m.Value] {

@@ -29,13 +29,13 @@ func (s *Catalog) Select(metric string, matchers Matchers) []Selected {
 	if !ok {
 		return nil
 	}
-	var found []Selected
-	s.match(matchers, func(slice *Slice, matched members) {
-		if selected := selectIn(slice, id, matched); len(selected.Sources) > 0 {
-			found = append(found, selected)
-		}
-	})
-	return found
+	var room [16]sliceTerms
+	all := room[:0]
+	s.match(matchers, func(slice *Slice, matched members) { all = append(all, sliceTerms{slice, matched}) })
+	if len(all) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(selectInEach(all, id), func(selected Selected) bool { return len(selected.Sources) == 0 })
 }
 
 // SelectIn is Select within the slice with that id. Sources is empty if nothing matches there.
@@ -46,7 +46,7 @@ func (s *Catalog) SelectIn(slice uint32, metric string, matchers Matchers) Selec
 
 // SelectInEach is [Catalog.SelectIn] for each of some slices.
 func (s *Catalog) SelectInEach(ids []uint32, metric string, matchers Matchers) []Selected {
-	found, id, f := make([]Selected, len(ids)), s.metricIDs[metric], newFilter(matchers)
+	all, f := make([]sliceTerms, len(ids)), newFilter(matchers)
 	var named map[uint32]members
 	if names := matchers.only(MachineLabel); names != nil && len(names) < SliceSize/8*len(ids) { // quicker than a test of each machine
 		named = make(map[uint32]members, len(ids))
@@ -56,12 +56,31 @@ func (s *Catalog) SelectInEach(ids []uint32, metric string, matchers Matchers) [
 		isAsked := func(slice *Slice) bool { _, asked := named[slice.ID]; return asked }
 		s.matchWhile(matchers, isAsked, func(slice *Slice, matched members) { named[slice.ID] = matched })
 	}
-	for i, at := range ids {
-		slice, matched := s.slices[at], named[at]
-		if named == nil {
-			matched = f.apply(slice, firstMembers(len(slice.Machines)))
+	for first := 0; first < len(ids); first += slicesAhead {
+		var room [slicesAhead]*Slice
+		some := room[:0]
+		for _, at := range ids[first:min(first+slicesAhead, len(ids))] {
+			some = append(some, s.slices[at])
 		}
-		found[i] = selectIn(slice, id, matched)
+		f.prefetch(some)
+		for i, slice := range some {
+			all[first+i] = sliceTerms{slice, named[slice.ID]}
+			if named == nil {
+				all[first+i].terms = f.apply(slice, firstMembers(len(slice.Machines)))
+			}
+		}
+	}
+	return selectInEach(all, s.metricIDs[metric])
+}
+
+// selectInEach returns the sources of a metric that the terms of each slice have.
+func selectInEach(all []sliceTerms, metric uint32) []Selected {
+	found := make([]Selected, 0, len(all))
+	for some := range slices.Chunk(all, slicesAhead) {
+		prefetchSources(some, metric)
+		for _, own := range some {
+			found = append(found, selectIn(own.slice, metric, own.terms))
+		}
 	}
 	return found
 }
@@ -160,8 +179,11 @@ func (s *Catalog) matchWhile(matchers Matchers, wanted func(*Slice) bool, visit 
 		}
 		return
 	}
-	for _, slice := range s.slices {
-		try(slice, firstMembers(len(slice.Machines)))
+	for some := range slices.Chunk(s.slices, slicesAhead) {
+		f.prefetch(some)
+		for _, slice := range some {
+			try(slice, firstMembers(len(slice.Machines)))
+		}
 	}
 }
 

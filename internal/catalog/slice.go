@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"unique"
@@ -32,7 +33,7 @@ type Slice struct {
 	weightOnce   sync.Once
 	weight       int
 	indexOnce    sync.Once
-	index        map[string][]posting
+	index        []labelPostings // in the order of names
 	metricsOnce  sync.Once
 	metrics      []uint32
 	targetsOnce  sync.Once
@@ -112,34 +113,48 @@ type posting struct {
 // postings returns the values of a label in the slice, the empty one included. It returns
 // nothing if no machine has the label.
 func (s *Slice) postings(label string) []posting {
-	s.indexOnce.Do(s.buildIndex)
-	return s.index[label]
+	index := s.labelIndex()
+	at, found := slices.BinarySearchFunc(index, label, func(l labelPostings, name string) int { return strings.Compare(l.name, name) })
+	if !found {
+		return nil
+	}
+	return index[at].postings
 }
 
+// labelPostings is a label that some machine of a slice has.
+type labelPostings struct {
+	name     string
+	postings []posting
+}
+
+func (s *Slice) labelIndex() []labelPostings {
+	s.indexOnce.Do(s.buildIndex)
+	return s.index
+}
+
+// buildIndex has slices share the bytes of labels, which so stay in a core's cache.
 func (s *Slice) buildIndex() {
-	s.index = map[string][]posting{}
-	place := map[Label]int{}
+	byName, place := map[string][]posting{}, map[Label]int{}
 	for i, m := range s.Machines {
 		for _, l := range m.Labels {
 			at, ok := place[l]
 			if !ok {
-				at = len(s.index[l.Name])
+				at = len(byName[l.Name])
 				place[l] = at
-				// Slices then share the bytes of labels, which so stay in a core's cache.
-				name := unique.Make(l.Name).Value()
-				s.index[name] = append(s.index[name], posting{value: unique.Make(l.Value).Value()})
+				byName[l.Name] = append(byName[l.Name], posting{value: unique.Make(l.Value).Value()})
 			}
-			s.index[l.Name][at].members.add(i)
+			byName[l.Name][at].members.add(i)
 		}
 	}
-	for name, list := range s.index {
-		without := firstMembers(len(s.Machines))
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		list, without := byName[name], firstMembers(len(s.Machines))
 		for i := range list {
 			without.subtract(&list[i].members)
 		}
 		if without != (members{}) {
-			s.index[name] = append(list, posting{members: without})
+			list = append(list, posting{members: without})
 		}
+		s.index = append(s.index, labelPostings{unique.Make(name).Value(), list})
 	}
 }
 

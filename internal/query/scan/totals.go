@@ -46,10 +46,11 @@ func (s *scan) divideTotals(keeper *totals.Keeper, idleCores int) (total time.Du
 	for i := range s.Selected {
 		vector.PrefetchAt(unsafe.SliceData(s.Selected[i].Sources))
 	}
-	for i := range s.Selected {
+	rosters := keeper.Rosters(s.Selected, s.Inventory)
+	for i, roster := range rosters {
 		rest := s.Selected[i]
-		if len(rest.Sources) > 0 {
-			sheaves, rest = s.takeSheaves(keeper, sheaves, &s.Selected[i])
+		if roster != nil && roster.Serves(s.Span, s.WithinLives) {
+			sheaves, rest = s.takeSheaves(keeper, roster, sheaves, &s.Selected[i])
 		}
 		if len(rest.Sources) > 0 {
 			left = append(left, rest)
@@ -81,11 +82,7 @@ func (s *scan) divideTotals(keeper *totals.Keeper, idleCores int) (total time.Du
 }
 
 // takeSheaves appends the sheaves of a slice, and returns the sources that are left.
-func (s *scan) takeSheaves(keeper *totals.Keeper, sheaves []sheaf, selected *catalog.Selected) (_ []sheaf, left catalog.Selected) {
-	roster := keeper.Roster(selected, s.Inventory)
-	if roster == nil || !roster.Serves(s.Span, s.WithinLives) {
-		return sheaves, *selected
-	}
+func (s *scan) takeSheaves(keeper *totals.Keeper, roster *totals.Roster, sheaves []sheaf, selected *catalog.Selected) (_ []sheaf, left catalog.Selected) {
 	first, shard := len(sheaves), s.Shards[selected.Slice.Shard]
 	metric, wanted := selected.Sources[0].ID.Metric(), totals.Lanes{}
 	for alike := range s.splitter.Split(selected, s.By) {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
@@ -71,12 +72,29 @@ func (k *Keeper) now() int64 { return int64(k.Elapsed() / time.Second) }
 // fewestLanes is the smallest number of sources that are quicker read from totals.
 const fewestLanes = 4
 
-// Roster returns the roster of the slice of which some sources are selected, or nil if totals do not serve them.
-func (k *Keeper) Roster(selected *catalog.Selected, declared *inventory.Snapshot) *Roster {
-	return k.roster(selected, declared, func() bool { return k.hasRoom(0) })
+// Rosters returns the roster of each slice of which some sources are selected, or nil if totals do not serve them. Each step
+// is taken for all slices before the next, so that the waits for memory overlap.
+func (k *Keeper) Rosters(selected []catalog.Selected, declared *inventory.Snapshot) []*Roster {
+	rosters := make([]*Roster, len(selected))
+	for i := range selected {
+		if len(selected[i].Sources) > 0 {
+			rosters[i] = k.roster(&selected[i], declared, func() bool { return k.hasRoom(0) })
+			vector.PrefetchAt(rosters[i])
+		}
+	}
+	for i, r := range rosters {
+		if r == nil {
+			continue
+		}
+		vector.Prefetch(r.lives[:min(len(r.lives), 4)])
+		if !selected[i].Whole {
+			vector.Prefetch(r.labelling().families)
+		}
+	}
+	return rosters
 }
 
-// RosterToStore is Roster for a whole slice whose records are to be stored. That must not depend on the keeper's memory, so the
+// RosterToStore is Rosters for a whole slice whose records are to be stored. That must not depend on the keeper's memory, so the
 // roster may have a book that the keeper does not keep.
 func (k *Keeper) RosterToStore(slice *catalog.Slice, metric uint32, declared *inventory.Snapshot) *Roster {
 	sources := slice.Sources(metric)
