@@ -11,8 +11,9 @@ import (
 func (t *Tile) LaneChanges(dst *[Lanes]int32, lane int) {
 	switch {
 	case t.dense:
-		for r := range dst[:t.rows] {
-			dst[r] = int32(int8(t.changes[r*t.lanes+lane]))
+		changes, lanes := t.changes, t.lanes
+		for r, at := 0, uint(lane); at < uint(len(changes)); r, at = r+1, at+uint(lanes) {
+			dst[r&(Lanes-1)] = int32(int8(changes[at]))
 		}
 	case len(t.words) > 0:
 		for r := range dst[:t.rows] {
@@ -23,9 +24,9 @@ func (t *Tile) LaneChanges(dst *[Lanes]int32, lane int) {
 	default:
 		*dst = [Lanes]int32{}
 	}
-	for b := t.small; len(b) >= smallPatch; b = b[smallPatch:] {
-		if int(b[0]%Lanes) == lane {
-			x := int32(binary.LittleEndian.Uint32(b[:4]))
+	for at := 0; at < len(t.small); at += patchesTogether * smallPatch {
+		for own := lanePatches(t.small[at:min(at+patchesTogether*smallPatch, len(t.small))], lane); own != 0; own &= own - 1 {
+			x := int32(binary.LittleEndian.Uint32(t.small[at+bits.TrailingZeros64(own):][:4]))
 			dst[x>>6&63] += x << 8 >> 20
 		}
 	}
@@ -34,6 +35,23 @@ func (t *Tile) LaneChanges(dst *[Lanes]int32, lane int) {
 			dst[binary.LittleEndian.Uint16(b)>>6&63] += int32(binary.LittleEndian.Uint32(b[2:]))
 		}
 	}
+}
+
+// patchesTogether is how many small patches a vector holds.
+const patchesTogether = 64 / smallPatch
+
+// lanePatches has a bit for the first byte of each of so many that is of a lane.
+func lanePatches(small []byte, lane int) (own uint64) {
+	const firstBytes = (1<<(patchesTogether*smallPatch) - 1) / (1<<smallPatch - 1)
+	if hasWide {
+		return lanePatchesKernel(&small[0], firstBytes&(1<<len(small)-1), lane)
+	}
+	for at := 0; at < len(small); at += smallPatch {
+		if int(small[at]%Lanes) == lane {
+			own |= 1 << at
+		}
+	}
+	return own
 }
 
 func (t *Tile) laneNibbles(changes *[Lanes]int32, lane uint) {

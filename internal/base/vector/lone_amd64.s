@@ -191,3 +191,17 @@ next:
 	MOVQ          DX, present+24(FP)
 	VZEROUPPER
 	RET
+
+// func lanePatchesKernel(small *byte, bytes uint64, lane int) (own uint64)
+TEXT ·lanePatchesKernel(SB), NOSPLIT, $0-32
+	MOVQ         small+0(FP), SI
+	KMOVQ        bytes+8(FP), K1
+	MOVQ         lane+16(FP), AX
+	VPBROADCASTB AX, Z16
+	MOVL         $(const_Lanes-1), AX
+	VPBROADCASTB AX, Z17
+	VMOVDQU8.Z   (SI), K1, Z18
+	VPANDD       Z17, Z18, Z18
+	VPCMPEQB     Z16, Z18, K1, K1
+	KMOVQ        K1, own+24(FP)
+	RET

@@ -187,6 +187,10 @@ func readingsBefore(filled []Stretch, row int) (n int) {
 // decodeRows sets the room's values to the so many that a lane has in some rows.
 func (g *Group) decodeRows(lane int, filled []Stretch, rows Stretch, count int) error {
 	h, room, page := &g.head, &g.room, lane/PageLanes
+	// They stay, since the other lanes of the page often follow.
+	if err := g.fetchAll(h.CheckpointRecord(page, h.checkpointBefore(rows.From)), h.TileRecord(page, h.TileOf(rows.To-1))); err != nil {
+		return err
+	}
 	heights, err := g.Heights(page, 1<<(lane%PageLanes), rows)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package dayfile
 
 import (
+	"cmp"
 	"math/bits"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -14,17 +15,13 @@ const FewLanes = 4
 type heightRoom struct {
 	changes, heights [FewLanes][]int32
 	zeros            []int32
-	ends             []int64
 }
 
 // Heights returns the heights that each of a few lanes of a page has in some rows, by the number of the row. They last until
 // the next call, and mean nothing in other rows. The head must have been read.
 func (g *Group) Heights(page int, lanes uint64, rows Stretch) ([][]int32, error) {
 	h, room := &g.head, &g.room.heightRoom
-	first, last := h.TileOf(rows.From), h.TileOf(rows.To-1)
-	if !h.HasCheckpoint(first) {
-		first--
-	}
+	first, last := h.checkpointBefore(rows.From), h.TileOf(rows.To-1)
 	changes, heights := &room.changes, room.heights[:bits.OnesCount64(lanes)]
 	room.zeros = buffers.Sized(room.zeros, h.Rows)
 	for i := range heights {
@@ -53,30 +50,25 @@ func (g *Group) Heights(page int, lanes uint64, rows Stretch) ([][]int32, error)
 	return heights, nil
 }
 
-// eachTile visits the tiles of a page from one to another, inclusive, with the first row of each. It reads them all at once, and
-// with them the checkpoint that the first has.
-func (g *Group) eachTile(page, first, last int, visit func(t *vector.Tile, row int)) error {
-	h, room := &g.head, &g.room
-	begin, end := h.CheckpointRecord(page, first), h.TileRecord(page, last)
-	if err := g.fetchAll(begin, end); err != nil {
-		return err
+// checkpointBefore returns the last tile that has a checkpoint, up to that of a row.
+func (h *Head) checkpointBefore(row int) (tile int) {
+	tile = h.TileOf(row)
+	if !h.HasCheckpoint(tile) {
+		tile--
 	}
-	room.ends = buffers.Sized(room.ends, int(end-begin)+1)
-	h.ends.Unpack(room.ends, int(begin-levelRecords))
-	origin := g.endOf(begin - 1)
-	all, t := g.find(extent{g.entry.body.at + origin, g.endOf(end) - origin}), room.someTile()
+	return tile
+}
+
+// eachTile visits the tiles of a page from one to another, inclusive, with the first row of each.
+func (g *Group) eachTile(page, first, last int, visit func(t *vector.Tile, row int)) error {
+	const bytesAhead = 4 << 10
+	h, t := &g.head, g.room.someTile()
+	asked, end := g.endOf(h.CheckpointRecord(page, first)-1), g.endOf(h.TileRecord(page, last))
 	for tile := first; tile <= last; tile++ {
-		r := h.TileRecord(page, tile)
-		from, to, b := room.ends[r-begin-1]-origin, room.ends[r-begin]-origin, noBytes[:0]
-		var err error
-		if from < 0 || from > to || to > int64(len(all)) {
-			return g.malformed()
-		} else if from < to {
-			b, err = g.open(r, all[from:to])
-		}
-		if err == nil {
-			err = g.readTile(t, b, page, tile)
-		}
+		until := min(g.endOf(h.TileRecord(page, tile))+bytesAhead, end)
+		vector.Prefetch(g.mapping.Place(g.entry.body.at+asked, until-asked))
+		asked = max(asked, until)
+		err := g.passTile(t, page, tile, last)
 		if err != nil {
 			return err
 		}
@@ -84,4 +76,28 @@ func (g *Group) eachTile(page, first, last int, visit func(t *vector.Tile, row i
 		visit(t, row)
 	}
 	return nil
+}
+
+// passTile is Tile for one of several, up to a last. Unless the mapping has it, they are all read at once.
+func (g *Group) passTile(t *vector.Tile, page, tile, last int) error {
+	r := g.head.TileRecord(page, tile)
+	x, err := g.place(r)
+	if err != nil {
+		return err
+	}
+	b := g.find(x)
+	if b != nil && x.size > 0 {
+		b, err = g.open(r, b)
+	} else if x.size > 0 {
+		g.tile = buffers.Sized(g.tile, int(x.size)+vector.Overrun)
+		if !g.mapping.Fill(g.tile[:x.size], x.at) {
+			return cmp.Or(g.fetchAll(r, g.head.TileRecord(page, last)), g.Tile(t, page, tile))
+		}
+		b, err = unsealed(g.tile[:x.size])
+		err = g.failure(err)
+	}
+	if err != nil {
+		return err
+	}
+	return g.readTile(t, b, page, tile)
 }
