@@ -69,15 +69,26 @@ func (d *draft) finishTier(r, earlier *record, tier int) {
 		r.contours[tier] = contour.Day{}
 		return
 	}
+	isOpened := func(families uint64) bool { return families>>first&(1<<(end-first)-1) != 0 }
+	if earlier != nil && earlier.place == nil && !slices.ContainsFunc(d.opened[:], isOpened) { // bytes in the heap never change
+		r.contours[tier] = earlier.contours[tier]
+		return
+	}
+	var before *contour.Day
+	if earlier != nil {
+		before = &earlier.contours[tier]
+	}
 	d.contours.Begin(end - first)
-	for h, opened := range d.opened {
-		for family := first; family < end; family++ {
-			if opened>>family&1 == 0 {
-				d.contours.Copy(&earlier.contours[tier])
-			} else {
+	for family := first; family < end; family++ {
+		done := 0
+		for h, opened := range d.opened {
+			if opened>>family&1 != 0 {
+				d.contours.Copy(before, h-done)
 				d.contours.Add(d.openBranch(family, h)[:d.hourSlots])
+				done = h + 1
 			}
 		}
+		d.contours.Copy(before, dayHours-done)
 	}
 	r.contours[tier] = d.contours.Finish()
 }

@@ -30,8 +30,8 @@ func wander(rng *rand.Rand, s Shape) []int64 {
 
 func write(w *Writer, s Shape, levels ...[]int64) Day {
 	w.Begin(len(levels))
-	for hour := range dayHours {
-		for _, own := range levels {
+	for _, own := range levels {
+		for hour := range dayHours {
 			w.Add(own[hour*int(s):][:s])
 		}
 	}
@@ -49,14 +49,12 @@ func TestADayGivesBackEverySumOfLevelsAndItsArea(t *testing.T) {
 		}
 		d, set, factor := write(&w, s, levels...), rng.Uint64N(1<<len(levels)), rng.Int64N(21)-10
 		var area int64
-		w.Begin(len(levels))
 		for hour := range dayHours {
 			want, slots := make([]int64, s), 1+rng.IntN(int(s))
 			for i, own := range levels {
 				for slot, level := range own[hour*int(s):][:int(s)*int(set>>i&1)] {
 					want[slot], area = want[slot]+level*factor, area+level
 				}
-				w.Copy(&d)
 			}
 			sum := Sum{Shape: s, Wanted: []Hour{{Hour: rng.IntN(dayHours), Slots: 1}, {Hour: hour, Slots: slots}}}
 			sum.Begin()
@@ -70,8 +68,16 @@ func TestADayGivesBackEverySumOfLevelsAndItsArea(t *testing.T) {
 				checkNarrow(t, &sum, &d, set, factor, 1+rng.IntN(100))
 			}
 		}
-		if !reflect.DeepEqual(w.Finish(), d) {
-			t.Fatal("a copy has other bytes")
+		w.Begin(len(levels))
+		for _, own := range levels {
+			hour := rng.IntN(dayHours)
+			copy(own[hour*int(s):][:s], wander(rng, s))
+			w.Copy(&d, hour)
+			w.Add(own[hour*int(s):][:s])
+			w.Copy(&d, dayHours-1-hour)
+		}
+		if !reflect.DeepEqual(w.Finish(), write(&w, s, levels...)) {
+			t.Fatal("a copy with a new hour has other bytes")
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
-// Writer makes a day. It takes the hours in order, and in each all the levels. It reuses its memory.
+// Writer makes a day. It takes the levels in order, and of each all the hours. It reuses its memory.
 type Writer struct {
 	levels  int
 	entries []entry
@@ -22,18 +22,27 @@ type entry struct{ area, end int64 }
 // Begin begins a day with so many levels.
 func (w *Writer) Begin(levels int) { w.levels, w.entries, w.hours = levels, w.entries[:0], w.hours[:0] }
 
-// Copy adds the next hour of a level as another day has it.
-func (w *Writer) Copy(d *Day) {
-	hour, level := len(w.entries)/w.levels, len(w.entries)%w.levels
-	w.hours = append(w.hours, d.bytes(level, hour)...)
-	w.endHour(d.Before(1<<level, 0, hour+1) - d.Before(1<<level, 0, hour))
+// Copy adds the next few hours of a level as another day has them.
+func (w *Writer) Copy(d *Day, hours int) {
+	level, first := len(w.entries)/dayHours, len(w.entries)%dayHours
+	if hours == 0 {
+		return
+	}
+	size, placeSize, from := int(d.Table[1]), int(d.Table[2]), d.place(level, first)
+	shift := entry{w.area() - d.Before(1<<level, 0, first), int64(len(w.hours) - from)}
+	w.hours = append(w.hours, d.Hours[from:d.place(level, first+hours)]...)
+	for hour := first; hour < first+hours; hour++ {
+		own := d.Table[tableHead+(hour*w.levels+level)*(size+placeSize):]
+		w.entries = append(w.entries, entry{shift.area + number(own, size), shift.end + number(own[size:], placeSize)})
+	}
 }
 
-func (w *Writer) endHour(area int64) {
-	if len(w.entries) >= w.levels {
-		area += w.entries[len(w.entries)-w.levels].area
+// area returns the area that the level in hand has so far.
+func (w *Writer) area() int64 {
+	if len(w.entries)%dayHours == 0 {
+		return 0
 	}
-	w.entries = append(w.entries, entry{area, int64(len(w.hours))})
+	return w.entries[len(w.entries)-1].area
 }
 
 // Add adds the next hour of a level, given that in each of its slots.
@@ -51,7 +60,7 @@ func (w *Writer) Add(levels []int64) {
 		// A jump is a change less the least code, which takes at most a bit more.
 		w.pack(s, leanOf(falls, rises), bits.Len64(uint64(union))+2)
 	}
-	w.endHour(area)
+	w.entries = append(w.entries, entry{w.area() + area, int64(len(w.hours))})
 }
 
 func leanOf(falls, rises int64) lean {
@@ -126,33 +135,12 @@ func (w *Writer) Finish() Day {
 		union |= e.area ^ e.area>>63
 	}
 	areaSize, placeSize := sizeFor(union), sizeFor(int64(len(w.hours)))
-	var ends [64]int64
-	var passed int64
-	for i := range w.entries {
-		ends[i%w.levels] += int64(len(w.bytesOf(i)))
-	}
-	for level, size := range ends[:w.levels] {
-		ends[level], passed = passed, passed+size
-	}
 	b := make([]byte, 0, tableHead+len(w.entries)*(areaSize+placeSize)+len(w.hours)+Overread)
 	b = append(b, byte(w.levels), byte(areaSize), byte(placeSize))
-	for i, e := range w.entries {
-		ends[i%w.levels] += int64(len(w.bytesOf(i)))
-		b = appendNumber(appendNumber(b, e.area, areaSize), ends[i%w.levels], placeSize)
-	}
-	hours := b[len(b):]
-	for level := range w.levels {
-		for i := level; i < len(w.entries); i += w.levels {
-			hours = append(hours, w.bytesOf(i)...)
+	for hour := range dayHours {
+		for i := hour; i < len(w.entries); i += dayHours {
+			b = appendNumber(appendNumber(b, w.entries[i].area, areaSize), w.entries[i].end, placeSize)
 		}
 	}
-	return Day{b, hours}
-}
-
-// bytesOf returns the hour of an entry.
-func (w *Writer) bytesOf(entry int) []byte {
-	if entry == 0 {
-		return w.hours[:w.entries[0].end]
-	}
-	return w.hours[w.entries[entry-1].end:w.entries[entry].end]
+	return Day{b, append(b[len(b):], w.hours...)}
 }
