@@ -94,18 +94,42 @@ func (k *Keeper) Amend(ctx context.Context, entries []wire.Machine) error {
 	return err
 }
 
-// vet drafts a declaration behind a barrier. With a refusal that an undecided declaration could overturn,
-// it returns the snapshot too.
+// vet drafts a declaration. With a refusal that an undecided declaration could overturn, it returns the snapshot too.
+//
+// Whatever this node decides by itself, it decides behind a barrier. A draft that only goes on to the leader needs
+// none, since the leader drafts it again on the newest inventory.
 func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snapshot, *catalog.Draft, error) {
+	if k.mayVetAtOnce(d) {
+		s, draft, err := k.vetOn(ctx, k.Current(), d)
+		if err == nil && !draft.Empty() && len(s.Ends(draft.Changed())) == 0 {
+			return s, draft, nil
+		}
+	}
 	s, err := k.Refresh(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
+	return k.vetOn(ctx, s, d)
+}
+
+// mayVetAtOnce tells whether a declaration is cheap to draft twice, and a leader is at hand to take it.
+func (k *Keeper) mayVetAtOnce(d *wire.Declaration) bool {
+	const fewMachines = 64
+	select {
+	case <-k.admitted:
+		return d.Restore == nil && len(d.Machines) <= fewMachines && k.doubt() == nil && k.peers.Healthy(k.knownLeader())
+	default:
+		return false
+	}
+}
+
+func (k *Keeper) vetOn(ctx context.Context, s *inventory.Snapshot, d *wire.Declaration) (*inventory.Snapshot, *catalog.Draft, error) {
 	delay, doubt := k.doubt(), k.lastingDoubt(ctx)
 	draft := s.Draft(k.now())
 	by := authorityOf(ctx)
 	draft.SetAuthor(by.author(s))
-	if err = by.mayDeclare(s, draft, d); err != nil {
+	err := by.mayDeclare(s, draft, d)
+	if err != nil {
 		return nil, nil, err
 	}
 	quota := k.quota(s, by)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Without pulls and pushes, only what a probe or its reply carries can cross.
@@ -24,6 +25,36 @@ func TestASmallChangeCrossesWithTheProbe(t *testing.T) {
 			}
 		}
 		c.declare(c.leader(), "b")
+		for _, name := range c.running() {
+			c.knows(name, "a", "b")
+		}
+	})
+}
+
+// Each barrier is a round trip to every member, and renews the node's lease.
+func TestADeclarationPassesABarrierOnlyIfItsNodeDecidesIt(t *testing.T) {
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := formed(t, 3, nil)
+		c.declare(c.leader(), "a")
+		via := c.node(c.others(c.leader())[0])
+		c.knows(via.cfg.Name, "a")
+		rival := declaration("b")
+		rival.Machines[0].Site = "bute"
+		for _, step := range []struct {
+			what             string
+			declaration      wire.Declaration
+			refused, barrier bool
+		}{
+			{"a new machine", declaration("b"), false, false},
+			{"the same again", declaration("b"), false, true},
+			{"a rival", rival, true, true},
+		} {
+			before := via.lease.began.Load()
+			_, err := via.Declare(t.Context(), step.declaration)
+			if passed := via.lease.began.Load() != before; (err != nil) != step.refused || passed != step.barrier {
+				t.Errorf("%s: a barrier was passed: %t; the error is %v", step.what, passed, err)
+			}
+		}
 		for _, name := range c.running() {
 			c.knows(name, "a", "b")
 		}
