@@ -91,6 +91,7 @@ func (q *standingQuestion) ask(ctx context.Context, c *client.Client, now int64,
 		claim.Group[name] = machine.Label(name)
 	}
 	if q.native {
+		claim.JoinsTerms = true
 		return claim, q.askNatively(ctx, c, first, last, point, claim)
 	}
 	claim.From, claim.To = claim.From+1, claim.To+1 // a window of PromQL has its end, and not its beginning

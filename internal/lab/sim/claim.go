@@ -30,6 +30,8 @@ type Claim struct {
 	Group    map[string]string
 	Form     Form
 	From, To int64
+	// JoinsTerms says that a machine's terms in the group are one source, as they are for /v1/query and not for PromQL.
+	JoinsTerms bool
 	// Lower and Upper are NaN if the answer has no such cell.
 	Lower, Upper float64
 	// Exact is set if the answer says that the cell lacks no reading.
@@ -85,14 +87,18 @@ type claimSums struct {
 	values []float64
 }
 
-// addMachine adds the parts of a machine's life that match. Each set of labels is a series of its own, and a void parts none.
+// addMachine adds the parts of a machine's life that match. Each set of labels is a series of its own, unless the claim joins terms. A void parts none.
 func (s *claimSums) addMachine(src Source, p *page, matchers catalog.Matchers) {
 	var changed interval
 	if c := p.change; c != nil && c.began.Before(s.Asked) {
 		changed = c.slots
 		relabelled := *src.Machine
 		relabelled.os = c.os
-		if c.os != "" && relabelled.matches(matchers) {
+		switch {
+		case c.os == "" || !relabelled.matches(matchers):
+		case s.JoinsTerms && src.matches(matchers):
+			changed = interval{}
+		default:
 			s.addSeries(src, p.saves, interval{0, changed.from})
 		}
 	}

@@ -75,6 +75,22 @@ func TestAClaimMustFollowEachChangeThatWasAcknowledgedBeforeIt(t *testing.T) {
 	}
 }
 
+func TestARelabelledMachineHasOneMeanIfTheClaimJoinsTermsAndOtherwiseTwo(t *testing.T) {
+	d, c := siteClaim(t, SumOfMeans)
+	c.Upper = 0
+	for _, m := range d.f.AllSites[0].Machines {
+		src, _ := m.Source(d.f.Streams[0])
+		c.Upper += (&Oracle{Settled: c.To + Week}).Cell([]Source{src}, c.From, c.To, "avg", "sum").True
+	}
+	m, before := d.f.AllSites[0].Machines[changedOneIn-1], c.Asked.Add(-time.Minute)
+	d.pages[m.Index].change = &Change{Machine: m, slots: interval{c.From/Period + 100, Never / Period}, os: "alma10", began: before, ended: before}
+	expectVerdict(t, d, c, "but the truth is")
+	c.JoinsTerms = true
+	expectVerdict(t, d, c, "true <nil>")
+	c.Upper *= 0.999
+	expectVerdict(t, d, c, "but the truth is")
+}
+
 func TestAClaimCannotLeaveOutAGroupOrCallWideBoundsExact(t *testing.T) {
 	d, c := siteClaim(t, MeanTotal)
 	c.Exact = true
