@@ -30,6 +30,7 @@ func (s *Sheaf) Prepare(q *Question, before int) {
 		r.prefetchRecords(r.reached(q.Span))
 	case 1:
 		r.prefetchFigures(q)
+		s.prepared = true
 	}
 }
 

@@ -273,7 +273,6 @@ func (b *book) noteFilled(days model.Span) {
 
 // look gives a state the records that the book has, and returns how many it lacks.
 func (b *book) look(st *state, lanes Lanes, days model.Span, now int64) (lacking int) {
-	b.roster.prefetchRecords(days)
 	st.reached, st.bundles = st.reached[:0], zeroed(st.bundles, int(days.Length()/model.Day))
 	inBundles := bundled(days)
 	var alive Lanes

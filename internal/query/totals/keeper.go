@@ -159,6 +159,8 @@ func (r *Roster) bytes() int64 {
 type Sheaf struct {
 	Roster *Roster
 	Lanes  Lanes
+	// prepared tells that [Sheaf.Prepare] has taken its last step.
+	prepared bool
 }
 
 // Size returns the number of lanes.

@@ -58,7 +58,7 @@ func (k *Keeper) HasSpareRoom() bool { return k.fits(k.Memory / 8) }
 // Foresee returns a wish for the stored records of all the fit lanes of a roster, in the kept part of some days.
 func (r *Roster) Foresee(days model.Span) (_ Wish, ok bool) {
 	days.From = max(days.From, r.horizon+r.reach)
-	return Wish{Sheaf: Sheaf{r, r.fit}, Span: days}, count(r.fit) >= fewestLanes && !days.Empty()
+	return Wish{Sheaf: Sheaf{Roster: r, Lanes: r.fit}, Span: days}, count(r.fit) >= fewestLanes && !days.Empty()
 }
 
 // Fill derives the records of a wish, as far as they can be and have room.
@@ -75,7 +75,7 @@ func (w *Worker) Fill(ctx context.Context, shard view.Shard, wish *Wish, declare
 	err := b.read(ctx, &w.state, &w.maker, shard, &wish.Sheaf, q)
 	latest := wish.Roster.latest()
 	if errors.Is(err, errUnserved) && latest != wish.Roster && count(latest.fit) >= fewestLanes { // some lanes have been left out
-		err = b.read(ctx, &w.state, &w.maker, shard, &Sheaf{latest, latest.fit}, q)
+		err = b.read(ctx, &w.state, &w.maker, shard, &Sheaf{Roster: latest, Lanes: latest.fit}, q)
 	}
 	if errors.Is(err, errUnserved) {
 		return nil

@@ -122,11 +122,16 @@ func (w *Worker) read(ctx context.Context, shard view.Shard, q *Question, mayLis
 	w.state.records = nil
 	roster, lanes := w.sheaf.Roster, w.sheaf.Lanes
 	w.state.whole = lanes == roster.fit
-	err := roster.book.read(ctx, &w.state, &w.maker, shard, &Sheaf{roster, roster.fit}, q)
+	if !w.sheaf.prepared {
+		roster.prefetchRecords(roster.reached(q.Span))
+	}
+	err := roster.book.read(ctx, &w.state, &w.maker, shard, &Sheaf{Roster: roster, Lanes: roster.fit}, q)
 	if err != nil {
 		return blind, err
 	}
-	roster.prefetchFigures(q)
+	if !w.sheaf.prepared {
+		roster.prefetchFigures(q)
+	}
 	w.about = w.state.outline()
 	err = w.findParts(q)
 	if err != nil {
