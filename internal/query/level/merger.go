@@ -12,6 +12,8 @@ import (
 type Merger struct {
 	// Budget is for percentiles.
 	Budget Budget
+	// Sent, unless it is nil, keeps what [Share.Append] has packed.
+	Sent *Sent
 
 	share    *Share
 	tracks   []Track

@@ -101,12 +101,30 @@ const longestStride = 4 << 20
 func (s *Share) appendCurves(b []byte, m *Merger, limit int64, appendCurve func([]byte, *curve) []byte) []byte {
 	m.reset(s)
 	defer m.close()
-	for at := s.From; !s.Additive() && at < s.To && int64(len(b)) <= limit; at = m.curve.To {
-		m.seek(at)
-		if cap(b)-len(b) < 8*m.curve.steps { // in long strides, since append would copy five times as much
+	// A buffer grows in long strides, since append would copy five times as much.
+	grow := func(bytes int) {
+		if cap(b)-len(b) < bytes {
 			b = buffers.Moved(b, cap(b)+min(cap(b), longestStride))
 		}
-		b = appendCurve(b, m.curve)
+	}
+	for at := s.From; !s.Additive() && at < s.To && int64(len(b)) <= limit; {
+		var packed []byte
+		key, keeps := m.sentKeyAt(at)
+		if keeps {
+			packed = m.Sent.find(key)
+		}
+		if packed != nil {
+			grow(len(packed))
+			b, at = append(b, packed...), at+model.Day
+			continue
+		}
+		m.seek(at)
+		grow(8 * m.curve.steps)
+		begins := len(b)
+		b, at = appendCurve(b, m.curve), m.curve.To
+		if keeps {
+			m.Sent.keep(key, b[begins:])
+		}
 	}
 	return b
 }

@@ -8,6 +8,8 @@ import (
 // Slotted is the sum of some sources' levels, which can be had for any slots of one period. It must not change.
 type Slotted interface {
 	Period() int64
+	// Identify adds the identity of all that the sum is made of in a day to another, and tells whether it has one.
+	Identify(id *Identity, midnight int64) bool
 	// AddTo adds the sum to some slots, which lie in one day.
 	AddTo(Slots)
 	// Levels returns the observed sum and its bounds in n such slots, unless they might need rounding. They lie in some memory,

@@ -65,11 +65,13 @@ func (in *Input) TrustedPauses() bool { return in.trustedPauses.Load() }
 type Scanner struct {
 	scheduler *sched.Scheduler
 	totals    *totals.Keeper
+	// Sent has the curves of groups that other nodes finish.
+	Sent *level.Sent
 }
 
 // New returns a scanner that works on a scheduler, with some running totals.
 func New(scheduler *sched.Scheduler, totals *totals.Keeper) *Scanner {
-	return &Scanner{scheduler, totals}
+	return &Scanner{scheduler, totals, level.NewSent()}
 }
 
 // scan is one question in progress.
@@ -82,6 +84,7 @@ type scan struct {
 	splitter  catalog.Splitter
 	tasks     []task
 	summed    *totals.Question // if any task has sheaves
+	sent      *level.Sent      // or nil
 	audits    bool
 	holes     atomic.Int64 // counted so far
 	sources   atomic.Int64 // likewise
@@ -117,6 +120,7 @@ const taskBytes = 8 << 10
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
 	s := &scan{Question: q, Input: in, groups: map[string]*group{}}
 	cost := s.divideTerms()
+	s.sent = sc.Sent
 	cost += s.divideTotals(sc.totals, sc.scheduler.IdleCores())
 	cost += s.divide(sc.scheduler.IdleCores())
 	out := reply{prefix: in.Prefix, expected: s.expectedBytes()}

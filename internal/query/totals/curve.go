@@ -25,6 +25,18 @@ type curve struct {
 
 func (c *curve) Period() int64 { return c.period }
 
+// Identify names the records of a day. Parts of records have no identity, since there are too many to keep their sums.
+func (c *curve) Identify(id *level.Identity, midnight int64) bool {
+	for i := int((midnight - c.origin) / model.Day); i < len(c.records); i += c.days {
+		if c.parts[i] != nil {
+			return false
+		} else if c.records[i] != nil {
+			id.Add(c.records[i].identity())
+		}
+	}
+	return true
+}
+
 // isNarrow tells whether the levels and the bounds fit 32 bits, and need no rounding as floats.
 func (c *curve) isNarrow() bool { return c.size < 1<<29 && c.size*c.unit() < 1<<48 }
 

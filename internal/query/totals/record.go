@@ -5,9 +5,13 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/totals/contour"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -22,6 +26,18 @@ type record struct {
 	lists
 	hours *[dayHours + 1]hour
 	place *place // if it is stored
+	// serial is that of no other record in the process.
+	serial uint64
+}
+
+var serials atomic.Uint64
+
+// identity has 128 bits, so that the sums of two sets of records do not meet by chance.
+func (r *record) identity() level.Identity {
+	var word [8]byte
+	binary.LittleEndian.PutUint64(word[:], r.serial)
+	hash := xxh3.Hash128(word[:])
+	return level.Identity{High: hash.Hi, Low: hash.Lo, Inputs: 1}
 }
 
 // newRecord returns a record in the heap, whose hours are yet to be set.
@@ -30,7 +46,7 @@ func newRecord(l lists) *record {
 		record
 		own [dayHours + 1]hour
 	}{}
-	both.lists, both.hours = l, &both.own
+	both.lists, both.hours, both.serial = l, &both.own, serials.Add(1)
 	return &both.record
 }
 

@@ -160,6 +160,7 @@ func (f *shelf) recordOf(s *slip, c *cast) *record {
 	}{}
 	r := &both.record
 	r.cast, r.summary, r.place, both.own.shelf = c, s.summary, &both.own, f
+	r.serial = serials.Add(1)
 	var at [blockKinds]int64
 	for kind, x := range s.blocks {
 		r.place.blocks[kind].section, at[kind] = x, x.at
