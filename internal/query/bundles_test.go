@@ -142,3 +142,26 @@ func TestEightDaysOfTheFinestPeriodHaveTooManySlotsForOneCount(t *testing.T) {
 		w.compare(levelHours(monthDays*24, "avg"))
 	}
 }
+
+// Questions about other days find the peaks in other scales than the first had.
+func TestPeaksThatAreKeptServeOtherRangesAndFollowEveryChange(t *testing.T) {
+	const daySlots = model.Day / monthPeriod
+	for _, hold := range []int64{1, 3} {
+		w := newMonthOn(t, hold, memfs.New(), "/data")
+		for round := range int64(60) {
+			first := w.rng.Int64N(8)
+			r := levelHours((1+w.rng.Int64N(4))*24, pick(w.rng, "min", "max"))
+			shift := first*model.Day + pick(w.rng, 0, 0, model.Hour, 7*minute, 50*minute)
+			r.From, r.To = r.From+shift, r.To+shift
+			r.Step, r.By = pick(w.rng, 0, wire.Hour, 13*wire.Hour+wire.Minute), pick(w.rng, nil, nil, []string{"gpu"})
+			w.compare(r)
+			if round%10 == 9 {
+				w.save(w.run(fmt.Sprint("m", round/10), first*daySlots+1, first*daySlots+1, 99))
+			}
+			if round == 40 { // the group now has two slices
+				w.declare(held("far", "troon", monthPeriod, hold, 0, 99))
+				w.save(w.run("far", 1, 6*daySlots, 50))
+			}
+		}
+	}
+}

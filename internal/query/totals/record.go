@@ -28,6 +28,8 @@ type record struct {
 	place *place // if it is stored
 	// serial is that of no other record in the process.
 	serial uint64
+	// floors and peaks are nil until a question has needed them.
+	floors, peaks atomic.Pointer[hourPeaks]
 }
 
 var serials atomic.Uint64
@@ -319,7 +321,8 @@ func sumCodes(codes []byte, width uint8, i, j int) (sum int64) {
 	return sum
 }
 
-// bytes returns the memory of a record, which may be nil. It counts the cast as if a few records shared it.
+// bytes returns the memory of a record, which may be nil. It counts the cast as if a few records shared it, and likewise
+// the peaks, which most never get.
 func (r *record) bytes() int64 {
 	const sharing = 4
 	if r == nil {
@@ -330,7 +333,7 @@ func (r *record) bytes() int64 {
 	if r.place != nil {
 		own = int(unsafe.Sizeof(*r.place))
 	}
-	return int64(int(unsafe.Sizeof(*r)) + own + r.bundleBytes() + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes))/sharing)
+	return int64(int(unsafe.Sizeof(*r)) + own + r.bundleBytes() + (14*len(r.laneOf)+int(unsafe.Sizeof(class{}))*len(r.classes)+2*sizeOf[hourPeaks]())/sharing)
 }
 
 // newCast returns the cast of some lanes, and the lanes whose limits are no whole numbers of units.
