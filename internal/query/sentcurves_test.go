@@ -45,7 +45,7 @@ func TestCurvesThatAreSentAgainFollowEveryChange(t *testing.T) {
 		func() {},
 		func() { w.save(w.run("m9", daySlots+1, daySlots+1, 500)) },
 		func() { w.save(w.run("m70", 2*daySlots+1, 2*daySlots+1, 0.25)) },
-		func() { w.flushUnsealed(); w.settle() },
+		func() { w.flushUnsealed(); w.settle(); w.restart() },
 		func() { w.declare(wire.Machine{Name: "m30", End: new(start + model.Day + model.Hour)}) },
 		func() { w.retract("m100", start+model.Day, start+2*model.Day) },
 		func() { // a source that no record can have is read beside them
