@@ -84,8 +84,8 @@ Eighteen safeguards were left out in turn.
 | a source's end | the same | no |
 | a hole's end and count; a source's start; the parts; their heads; unflushed facts; a catalogue's checksum; asking whether the file has changed; the check before a patch | the same | not tried |
 | the reach of a hold over midnight | yes, by the number of days that were derived | no |
-| blind sources; the check before a record is copied | no: each has a second guard, in the question and in the copying | not tried |
-| the hold, the interval and the admitted time | no: no test changes one of them alone | not tried |
+| blind sources; the check before a record is copied | yes, by the number of days that were derived. Each has a second guard against a wrong figure, in the question and in the copying | not tried |
+| the hold; the interval; the admitted time | yes, with the files of a history that differs in just that | not tried |
 
 `TestStoredTotalsKeepTheirMeaning` reads sample files, so a change to the bytes cannot forget to raise their version.
 

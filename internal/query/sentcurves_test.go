@@ -32,8 +32,9 @@ func TestCurvesThatAreSentAgainFollowEveryChange(t *testing.T) {
 	}
 	ask := func() {
 		t.Helper()
-		for _, match := range []string{"", `{region="r1"}`, `{gpu="g0"}`, `{gpu="g1"}`, `{site!="s7"}`} {
-			for _, then := range []string{"max", "min", "p95"} {
+		// Two of the four sites that are left out in turn share a node, which then sends two sums of as many slices.
+		for _, match := range []string{"", `{region="r1"}`, `{gpu="g0"}`, `{gpu="g1"}`, `{site!="s6"}`, `{site!="s7"}`, `{site!="s8"}`, `{site!="s9"}`} {
+			for _, then := range []string{pick(w.rng, "max", "min"), "p95"} {
 				r := levelHours(days*24, then)
 				r.From, r.To = r.From+pick(w.rng, 0, 7*minute), r.To-pick[int64](w.rng, 0, 5*model.Hour)
 				r.Match, r.Step = match, pick(w.rng, 0, wire.Day, 5*wire.Hour)

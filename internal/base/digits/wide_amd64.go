@@ -3,7 +3,7 @@ package digits
 import "golang.org/x/sys/cpu"
 
 // hasWide tells whether the kernels in AVX-512 may be used. They spell eight numbers at their full widths, with the byte 0 for
-// each digit that is not wanted, and then squeeze those bytes out. journal/wide-questions.md has what that gains.
+// each digit that is not wanted, and then squeeze those bytes out. journal/wide-questions-again.md has what that gains.
 var hasWide = accelerated && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512CD && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2
 
 // The kernels for lists spell numbers, each with a comma, until an eight has one that they do not take.

@@ -13,7 +13,7 @@ import (
 
 // The peak of a group that several nodes share needs each node's curve of every day. Adding up many slices takes far longer than
 // sending their sum, and past days mostly stay the same. So a node keeps the bytes that it has sent, by what they were made of.
-// journal/wide-questions.md has what that gains.
+// journal/wide-questions-again.md has what that gains.
 
 // Identity stands for a set of inputs that never change. That of disjoint sets together is the sum of theirs.
 type Identity struct {

@@ -3,7 +3,7 @@ package totals
 import "unsafe"
 
 // With AVX-512, one kernel does all that [adder.add] does for the sums of a day, in the hours that have one edge, if the cast is simple.
-// journal/wide-questions.md has what that gains.
+// journal/wide-questions-again.md has what that gains.
 
 // passage is what the kernel needs besides a record. The kernel knows its fields, and those of [sums], by their offsets.
 type passage struct {

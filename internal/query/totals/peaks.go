@@ -26,7 +26,8 @@ func (c *curve) givePeaks(share *level.Share) {
 		}
 		for i, end := share.Overlapping(day); i < end; i++ {
 			bucket := share.Bucket(i)
-			in, f := bucket.Intersect(day), model.Figures{}
+			in := bucket.Intersect(day)
+			var f model.Figures
 			if kept == nil {
 				f = c.figures(p.peaksIn(&climbed, in))
 			} else {
@@ -104,7 +105,7 @@ type hourPeaks struct {
 	levels [3][dayHours]int32
 }
 
-// hourPeaks returns those of the curve's only record in a whole day, or nil if they would not spare a grid most of its slots.
+// hourPeaks returns the hourly peaks of the curve's only record in a whole day, or nil if they would not spare a grid most of its slots.
 func (p *peaker) hourPeaks(day model.Span, grid *model.Grid) *hourPeaks {
 	onHours := grid.From%model.Hour == 0 && grid.Step%model.Hour == 0 && grid.Width%model.Hour == 0
 	if len(p.records) != p.days || day.Length() < model.Day || !onHours && grid.Step < model.Day/2 {

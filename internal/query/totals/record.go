@@ -26,7 +26,7 @@ type record struct {
 	lists
 	hours *[dayHours + 1]hour
 	place *place // if it is stored
-	// serial is that of no other record in the process.
+	// No other record in the process has the same serial.
 	serial uint64
 	// floors and peaks are nil until a question has needed them.
 	floors, peaks atomic.Pointer[hourPeaks]
