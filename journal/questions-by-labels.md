@@ -5,6 +5,7 @@
 **The decision.** Each record also has the levels of the slice's [families](../docs/internals/storage.md#families): its machines with equal labels. They lie in the files of [stored totals](stored-totals.md), so they cost no heap. A part of a slice is read from the whole slice's record.
 
 **The result.** The class costs 1.7 to 1.9 times less, and its questions that cut slices 1.9 to 2.5 times less. **The aim of 10 ms is missed.** Questions by machine and lists of scattered machines gained next to nothing.
+[A second pass](#a-second-pass-on-real-nodes) took another eighth off the class and a third off such lists, and missed its aims too.
 
 All figures are processor time on four cores of a shared host with a load of 50 to 120, where two runs of one program differ by a tenth. They are single runs unless they say otherwise.
 
@@ -103,21 +104,78 @@ On three nodes with a disk, 5,000 machines, 90 days and 2 GiB each, four sets of
 The audit compares every part with its readings, in test clusters and in the seeded world, where even the smallest slices have families. Twelve safeguards were left out in turn: the patch of a branch's ancestors, the check that a record's families separate the selection,
 both bounds on families that cancel, the checks of blocks, the masks, and each comparison of two divisions. Tests fail without each, and without the check of the fine tier one never ended. The last of them needed a test of its own. With a wrong choice of branches, three of eight seeded worlds fail.
 
+## A second pass, on real nodes
+
+At full size the class took 19 to 25 ms, and the aim was 8. **That is missed by far.** A list of 200 machines was to cost half as much, and costs 0.62 to 0.79 times as much.
+
+Three node processes shared four cores, with 20,000 machines and 90 days of `running_jobs`, so each question has its full size. They were asked the same 600 questions over HTTP, six at a time, in JSON.
+The host had a load of 110 to 130, where whole runs that took turns differed by a fifth and showed nothing. So both clusters ran at once, and took turns every 24 questions. Neither build was guided, and all files were in memory.
+The later program (d89a3f99) also has that hour's work on [wide questions](wide-questions.md) and on fixed costs. All answers had the same checksums.
+
+| processor ms, in a second round | share of the questions | c3b05317 | d89a3f99 |
+|---|---|---|---|
+| a mean that cuts slices | 32% | 10.2; 11.0; 11.6 | 9.3; 9.7; 10.4 |
+| such a peak | 6% | 34.9; 27.6; 29.8 | 30.9; 23.7; 24.1 |
+| a mean, grouped by labels | 20% | 14.7; 14.9; 14.0 | 13.2; 13.2; 12.6 |
+| such a peak | 4% | 29.3; 32.1; 33.4 | 26.2; 28.6; 23.6 |
+| a mean by machine | 12% | 20.3; 22.1; 24.0 | 21.7; 19.6; 21.5 |
+| a percentile by machine | 1% | 94; 92; 88 | 82; 88; 76 |
+| a mean of whole sites | 15% | 5.7; 6.4; 6.2 | 5.3; 5.0; 4.6 |
+| **the class** | | **15.3; 15.7; 15.9** | **14.1; 13.6; 13.5** |
+| the same in the first round | | 17.4; 17.9; 17.1 | 15.3; 15.9; 15.6 |
+
+| `bench full --steps cuts`, five metrics; ns a reading | whole sites | some racks | some machines of each rack | a list of 200 |
+|---|---|---|---|---|
+| c3b05317 | 0.31; 0.43; 0.46 | 0.18; 0.32; 0.36 | 0.25; 0.22; 0.24 | 19.1; 19.6; 20.2 |
+| d7c341d7 | 0.57; 0.62; 0.61 | 0.26; 0.24; 0.24 | 0.21; 0.21; 0.22 | 15.0; 12.6; 13.3 |
+
+Whole sites come first after a start, and ranged from 0.31 to 0.58 for the earlier program and from 0.34 to 0.62 for later ones. I did not find out whether their rise here is noise.
+With `running_jobs` alone, whose tiles are small, a list fell from 31 to 36 ms to 15 to 18.
+
+### Each change
+
+The host was too noisy to time these apart, so they are shares of a profile of the questions that they serve.
+
+| change | before | after |
+|---|---|---|
+| Each branch's hours lie together, and one kernel adds up many days in 32 bits, asking memory ahead (82e6b8d2) | 10% of the class | 6% |
+| Selections and groups are sets of bits, with their values taken from the slice's index (5a9a0d32) | 11% of a grouped mean | 8% |
+| Each step of a selection is taken for 32 slices at once (a4f13f9e) | 15% of a mean over a few days | 13 to 14% |
+| By machine: no map, lock or look at a machine for each series, and four pages for each reading of a head (b76f9d98) | the scan had 55% of a mean | 50% |
+| A machine's percentile lists the readings beyond its bound, and counts only those. Its hints come a day at a time (df057173) | 73% of it | 60% |
+| Up to four lanes of a page are read alone, with a kernel that finds a lane in all 60 rows at once (e213ff5b). A replica looks up a list's names, and does not test every machine | 28 ms for a list | 24, and 17 once names were found by their address |
+| Their tiles are copied one by one, while memory brings the next (fea9fa60) | 35% of a list | 27% |
+| A question that cuts slices is kept from the replica without families (902dfce6) | 0.4% of the shards went there, and took up to 12% of a peak | none, while another is sound |
+| A patch copies a branch's other hours in one run, and keeps a tier that it does not touch (d7c341d7) | 2.3% of a storm | not timed |
+
+`BenchmarkSum` in `contour` has an hour of a branch, from days that no cache holds. With the hours of all branches side by side it took 86 ns, and 54 with each branch's together. Both had a kernel of 64 bits that took a list of hours.
+The kernel of 32 bits, which reads the table itself, takes 37 ns, and 19 from the processor's cache.
+
+### What lost
+
+- **Whole days of a part from its lanes' counts,** in place of its pieces. Adding the days was 16.4% of a mean before, and 15.2% after.
+- **A few slices at a time for all groups,** so that later groups find the records in a core's cache. Adding them stayed at 25% of a grouped mean. Both are in 1f8061ee, which the next commit removes.
+
+I had taken the cost to lie in the bytes of each day. But means over at most eight days cost about what those over 90 do. Most of it is for each slice, source and edge.
+I also expected the gains to add up to a third. The profiles showed a fifth, and the clock an eighth.
+
 ## What stands in the way
 
-No step of a mean that cuts slices has over an eighth of its time. These are from its profile with branches.
+These are from a profile of the whole class, of 12.9 ms. No function has over 7%.
 
-| share | what |
-|---|---|
-| 33% | planning, messages, the collector, and the text of cells and reports, for some thousands of sources |
-| 21% | the pieces: sifting them, and adding them up at the edges |
-| 13% | finding and proving records, patching them, and deriving today's |
-| 11% | each source's counts, and its holes if they are listed |
-| 10% | finding each slice's groups and branches |
-| 8% | the branches' levels |
-| 4% | readings that jitter across an edge, which only the day files can place |
+| ms | what | its floor |
+|---|---|---|
+| 1.6 | the pieces of parts: sifting them, and adding them up at the edges | About 1,500 days of parts, of 7 kB each: 1 ms at 10 GB/s |
+| 1.3 | opening records, once for each group, and counting their lanes | By arithmetic, opening once would save a third. It was not built |
+| 1.3 | peaks and percentiles of groups that span nodes | The same 2 kB for each branch and day. Their curves travel, at up to several MB a question |
+| 1.7 | questions by machine, on the replicas | A percentile decodes nearly every tile. Only sums by value for each machine and day would avoid that, and they need disk |
+| 1.2 | branches within the hours of edges, readings that jitter across one, and reports | |
+| 1.0 | writing and sending the answer, which has 840 kB | |
+| 1.2 | planning, selecting and merging | Copying the selected sources is mostly the cost of fresh memory |
+| 3.6 | barriers, messages, waking threads, and the collector | |
 
-- **A grouping by labels opens a slice once for each group.** `by=os,arch` costs 17 ms where no grouping costs 10.5. Opening it once would need all of a task's groups in memory together, and was not built.
-- **By machine,** a mean takes about 3.5 µs for each series, of which the tiles are a fifth. A percentile must count every reading, and three quarters of it is that. Together they are a quarter of the class.
-- **A list of 200 scattered machines** takes 29 to 37 ms for a mean, and misses its target of half the cost. Each machine shares its tiles with 63 others, so about 27,000 tiles are read. Fetching and checking them is a seventh of the time,
-  and decoding and tallying all their lanes about a third. Decoding only the wanted lane, reading by reading, took 40 ms against 29. A loop made for one lane was not built, and by arithmetic would save about a quarter. Peaks of over a day now leave that way: 29 and 29 ms, against 40 and 36.
+A mean of whole sites, which needs no family, takes 5 ms here. So 8 ms would leave 3 for all that labels add.
+
+With five metrics and too little memory it is worse. With 4,400 machines and 1.8 GiB a node, a percentile by machine spent a third of its time in the kernel, most of that on evicting files to read others.
+A percentile of `load` by machine cost four times that of small integers, in a handful of questions, since its readings are too varied to be counted by their height.
+In a storm, patching records is 7% of the nodes' time.
