@@ -149,7 +149,7 @@ func TestAnswersAboutTermsMatchTheSlowTwin(t *testing.T) {
 	}
 }
 
-// Most terms here differ only in their labels, so their machines' peaks are folded together. A few differ in each way that forbids it.
+// Most terms here differ only in their labels, so their machines' peaks and percentiles are folded together. A few differ in each way that forbids it.
 func TestPeaksOfMachinesWithLikeTermsMatchTheSlowTwin(t *testing.T) {
 	const length = 2 * model.Day
 	for seed := range 4 * *levelSeeds {
@@ -185,7 +185,7 @@ func TestPeaksOfMachinesWithLikeTermsMatchTheSlowTwin(t *testing.T) {
 		tw := c.twin()
 		for i := range 40 {
 			r := randomLevelRequest(rng, length)
-			r.Match, r.By, r.Then = "", []string{"machine"}, pick(rng, "min", "max", "max", "p95")
+			r.Match, r.By, r.Then = "", []string{"machine"}, pick(rng, "min", "max", "p95", "p50", "p1")
 			if i%8 == 0 && r.Step != 0 {
 				r.Window = min(2*r.Step, wire.Duration(r.To-r.From))
 			}

@@ -38,8 +38,13 @@ const FewestJoined = fewSources + 1
 // for its own slot, and their holes have the same bounds.
 func (s *Source) Follows(earlier *Source, grid *model.Grid, then model.Then) bool {
 	around := s.Around(grid.Span)
-	return (then == model.ThenMin || then == model.ThenMax) && s.Period == earlier.Period && s.Limits == earlier.Limits &&
+	return foldsAlone(then, grid.Width, s.Period) && s.Period == earlier.Period && s.Limits == earlier.Limits &&
 		s.Life.From >= earlier.Life.To && s.kindIn(around) == plain && earlier.kindIn(around) == plain
+}
+
+// foldsAlone tells whether a plain source that is alone needs no walk, in buckets of some width.
+func foldsAlone(then model.Then, width, period int64) bool {
+	return then == model.ThenMin || then == model.ThenMax || then.Percent() > 0 && width >= siftedLength && Daily(period)
 }
 
 // AddAlone is Add for shares that each get one source and no other, and that are not sent to another node. A share may also

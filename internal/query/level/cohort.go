@@ -60,8 +60,7 @@ func Daily(period int64) bool { return model.Day%period == 0 && model.Day/period
 
 // foldable tells whether a cohort's cells follow from a figure for each source and pane.
 func (c *cohort) foldable(share *Share) bool {
-	sifted := share.Then.Percent() > 0 && share.Width >= siftedLength && Daily(c.period)
-	return c.kind == plain && (share.Additive() || share.reduced && (sifted || share.Then == model.ThenMin || share.Then == model.ThenMax))
+	return c.kind == plain && (share.Additive() || share.reduced && foldsAlone(share.Then, share.Width, c.period))
 }
 
 // isSummed tells whether the store's sums of lanes give the areas of a cohort over days, however few its sources are.

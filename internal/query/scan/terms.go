@@ -186,7 +186,8 @@ func (s *scan) addJoinedLevels(ctx context.Context, w *worker, t *task) error {
 // findAlike tells for each of a task's groups whether [level.Worker.AddAlone] may take its terms.
 func (s *scan) findAlike(sources []level.Source, t *task) []bool {
 	alike := make([]bool, len(t.groups))
-	if s.unfinished || s.Buckets > maxSharedCells/len(t.groups) || s.Buckets > subanswer.Stretch || len(sources) > maxTaskSources {
+	if s.unfinished || s.Buckets > min(maxSharedCells/len(t.groups), subanswer.Stretch) || len(sources) > maxTaskSources ||
+		len(t.groups) > level.AloneTogether(&s.Grid, s.Then, &sources[0]) {
 		return alike
 	}
 	order := make([]int, len(sources))
