@@ -22,7 +22,8 @@ type Shortfall struct {
 
 // Take takes the counts of n lanes, which reach to the end of their last page.
 func (s *Shortfall) Take(counts []float64, n int, slots float64, before, after *BucketLanes) {
-	if _ = counts[(n-1)|(Lanes-1)]; accelerated && hasWide {
+	_ = counts[(n-1)|(Lanes-1)]
+	if accelerated && hasWide {
 		shortfallKernel(s, &counts[0], len(s.Totals[:n]), slots, before, after)
 		return
 	}
@@ -33,8 +34,8 @@ func (s *Shortfall) Take(counts []float64, n int, slots float64, before, after *
 	}
 }
 
-// short returns those of some lanes whose counts fall short of a total by at least one, two and three, which means nothing for a count
-// above the total. It also returns those whose counts are not 0.
+// short returns the lanes of a set whose counts fall short of a total by at least one, two and three, which means nothing for a count
+// above the total. It also returns the lanes whose counts are not 0.
 func short(counts *[64]float64, total float64, lanes uint64) (one, two, three, some uint64) {
 	if accelerated && total <= math.MaxInt32 && bits.OnesCount64(lanes) > fewLanes {
 		one, two, three, some = shortKernel(counts, wholeBits+total, lanes)
