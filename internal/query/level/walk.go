@@ -41,11 +41,7 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 		for i := range w.builders {
 			w.builders[i].reset(shares[i].Across, window)
 		}
-		picks, err := w.passSettled(shares, window)
-		if err != nil {
-			return err
-		}
-		err = w.eachSwept(picks, window, func(p pick, runs []model.Fact) {
+		err = w.eachSwept(w.picked, window, func(p pick, runs []model.Fact) {
 			w.addSwept(p, &shares[p.share], runs, window)
 		})
 		if err == nil && curved {
