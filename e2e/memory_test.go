@@ -39,7 +39,7 @@ func (c smallNodes) declare(first, end int) {
 			Streams: map[string]client.Stream{"jobs": {Period: client.Minute}},
 		})
 	}
-	_, err := c.Client().Declare(c.t.Context(), d)
+	_, err := c.Client(1).Declare(c.t.Context(), d) // so that the first node counts no abandoned copy of it
 	must(c.t, err)
 }
 
@@ -198,11 +198,11 @@ func TestWorkEndsWhenItsClientLeaves(t *testing.T) {
 		conn.Close()
 		c.awaitHeld(0, 0)
 	}
-	_, metrics := c.send(call{path: "/metrics"})
 	for _, route := range []string{"/v1/query", "/v1/machines", "/api/v1/"} {
-		if !strings.Contains(metrics, fmt.Sprintf(`lacuna_http_requests_total{route=%q,status="499"} 1`, route)) {
-			t.Errorf("the request for %s ran to its end", route)
-		}
+		waittest.Eventually(t, "the request for "+route+" counts as given up", func() bool {
+			_, metrics := c.send(call{path: "/metrics"})
+			return strings.Contains(metrics, fmt.Sprintf(`lacuna_http_requests_total{route=%q,status="499"} 1`+"\n", route))
+		})
 	}
 }
 

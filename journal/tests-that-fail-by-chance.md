@@ -129,3 +129,8 @@ That process has up to 4,800 threads and 12 GiB, and five other packages have ab
 The test now waits for the horizon between them, and asserts the same.
 
 A second reader agrees that the test of the later horizon is as strict: it waits for the move, and asserts the same.
+
+## A hedge that was counted too
+
+`TestWorkEndsWhenItsClientLeaves` demands that a node counts one abandoned request for `/v1/machines`. It failed once in a full run, and once in 184 runs on crowded cores, where the count was 2.
+The declaration of its set-up had been hedged, and the copy that lost was the other. The set-up now declares through another node. The test also waits for each count, which follows the release of the memory.
