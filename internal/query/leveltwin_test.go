@@ -84,7 +84,8 @@ func (s *twinSource) hides(w model.Span) (c model.Counts) {
 	if s.Hold != 0 {
 		c.Add(s.correction(w))
 	}
-	blind := s.Carried && s.heldInto && len(s.within(model.Span{From: s.Start, To: s.Start + s.Period})) == 0
+	goesOn := s.Carried || s.Start == s.Machine.Seam(s.Period) // also a stream that had an end of its own, and returns with its term
+	blind := goesOn && s.heldInto && len(s.within(model.Span{From: s.Start, To: s.Start + s.Period})) == 0
 	for slot := s.Start - s.Reach(); blind && slot < s.Start; slot += s.Period {
 		if slot < w.To && slot+s.Period > w.From {
 			c.InTail++
