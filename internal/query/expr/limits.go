@@ -236,7 +236,7 @@ func (e *evaluation) countManySeries(p *program, whole Instants) error {
 		}
 		each, isKnown := e.Archive.SeriesEach(&points.Question{Metrics: l.plan.Names, Matchers: l.plan.Machines})
 		expected := l.survey.sources * float64(each)
-		if isKnown && !e.countsSeries && 4*expected*float64(at.Count) <= float64(cmp.Or(e.StretchPoints, defaultStretchPoints)) {
+		if isKnown && !e.countsSeries && 4*expected*float64(at.Count)*l.travelling() <= float64(cmp.Or(e.StretchPoints, defaultStretchPoints)) {
 			e.guessedSeries = true
 			continue
 		}
