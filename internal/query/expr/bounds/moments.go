@@ -60,7 +60,7 @@ func slideSpread(squared bool) slider {
 	return func(s *Sweep, values []float64, points *Column) {
 		places, _, hasDigits := s.setDigits(values)
 		if !hasDigits || places > mostSlidPlaces {
-			s.leaveAll()
+			roundedSpread(squared)(s, exact.Figures{Values: values, Least: values, Most: values}, points)
 			return
 		}
 		s.peaks[0].Begin(values, false)
@@ -140,7 +140,7 @@ func (l *lineSums) add(sign, origin int64, times, digits []int64) {
 func (s *Sweep) slidePrediction(values []float64, points *Column) {
 	places, _, hasDigits := s.setDigits(values)
 	if !hasDigits {
-		s.leaveAll()
+		s.roundedPrediction(exact.Figures{Values: values, Least: values, Most: values}, points)
 		return
 	}
 	power, origin, changes := uint64(exact.Power(places)), s.times[0], s.stepsUpTo(values, true)

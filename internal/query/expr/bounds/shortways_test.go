@@ -109,13 +109,16 @@ func TestSlidingThroughRoundedPointsGivesWhatTheWayForAnyPointsDoes(t *testing.T
 	for _, name := range []string{"quantile_over_time", "deriv", "predict_linear", "stddev_over_time", "stdvar_over_time"} {
 		f, _ := WindowFunctionNamed(name)
 		plain, random, caller, slid := f, rand.New(rand.NewPCG(9, 10)), NewCaller(), 0
-		plain.slideRounded = nil
+		plain.slideRounded, plain.onlySlides = nil, false
 		for round := range 200 {
 			times, inner := make([]int64, 60), make([]Point, 60)
 			for i := range inner {
 				times[i], inner[i] = int64(i+1)*1000, over(Exactly(float64(random.IntN(1+round)-round/4)), Exactly([]float64{3, 7, 10}[round%3]))
-				if round%5 == 0 {
+				switch round % 5 {
+				case 0:
 					inner[i] = minus(plus(inner[i], Exactly(100)), Exactly(100))
+				case 1:
+					inner[i] = inner[i].WithoutLosses()
 				}
 			}
 			length, share := 1+random.IntN(20), Exactly(float64(random.IntN(21))/20)

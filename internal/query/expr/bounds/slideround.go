@@ -10,6 +10,7 @@ import (
 )
 
 // This file has the functions of a subquery's rounded points, such as rates, whose bounds are not just the function of each bound.
+// Samples that are no short decimals take the same ways, as points that have lost nothing.
 
 // roundedSlider is a [slider] for samples with their widest bounds.
 type roundedSlider func(s *Sweep, f exact.Figures, points *Column)
@@ -17,6 +18,18 @@ type roundedSlider func(s *Sweep, f exact.Figures, points *Column)
 // in returns the samples of a cut.
 func (c *cut) in(f exact.Figures) exact.Figures {
 	return exact.Figures{Values: f.Values[c.first : c.last+1], Least: f.Least[c.first : c.last+1], Most: f.Most[c.first : c.last+1]}
+}
+
+// hasDigits tells whether the values of a window are short decimals with up to so many places. Its function is then made of their digits.
+func (s *Sweep) hasDigits(values []float64, mostPlaces int) bool {
+	places, _, ok := s.setDigits(values)
+	return ok && places <= mostPlaces
+}
+
+// haveOrdinarySquares tells whether the sums of squares of values between two extremes lie far from overflow and underflow.
+func haveOrdinarySquares(least, greatest float64) bool {
+	size := max(-least, greatest)
+	return size > 0x1p-200 && size < 0x1p200
 }
 
 // repeats tells whether a cut has the samples of the one before, as most have if the steps are shorter than the subquery's resolution.
@@ -75,10 +88,10 @@ func roundedSpread(squared bool) roundedSlider {
 					loss = f.Most[i] - least
 				}
 			}
-			if loss == 0 { // such a window has the digits of its values
+			lower, upper := vector.Extremes(f.Values)
+			if !haveOrdinarySquares(lower, upper) || loss == 0 && s.hasDigits(f.Values, mostSlidPlaces) {
 				return Point{}, false
 			}
-			lower, upper := vector.Extremes(f.Values)
 			return spreadOf(f.Values, sure.within(lower, upper, false).between(widestOf(f)), 2*loss, squared)
 		})
 	}
@@ -125,20 +138,23 @@ func (s *Sweep) roundedSlope(f exact.Figures, points *Column) {
 	})
 }
 
-// roundedPrediction is predict_linear. It leaves a window that has lost nothing, since that has the digits of its values.
+// roundedPrediction is predict_linear. It leaves a window that has lost nothing, if that has digits or only one value.
 func (s *Sweep) roundedPrediction(f exact.Figures, points *Column) {
 	var l roundedLine
-	var isRounded bool
+	var isTaken bool
 	for i := range s.cuts {
 		c := &s.cuts[i]
 		if !s.repeats(i) {
 			own := c.in(f)
-			l, isRounded = fitRounded(own, s.times[c.first:c.last+1]), !slices.Equal(own.Least, own.Most)
+			least, greatest := vector.Extremes(own.Values)
+			l = fitRounded(own, s.times[c.first:c.last+1])
+			isTaken = haveOrdinarySquares(least, greatest) &&
+				(!slices.Equal(own.Least, own.Most) || least < greatest && !s.hasDigits(own.Values, exact.MaxPlaces))
 		}
 		ahead, ok := s.parameterOf(c)
 		way := l.since(s.grid.Bucket(int(c.step)).To-1-s.times[c.first]) + ahead
 		v := l.mean + float64(l.slope*way)
-		if ok && isRounded && finite(l.lost) && finite(v) {
+		if ok && isTaken && finite(l.lost) && finite(v) {
 			points.Put(int(c.step), new(Exactly(v).reaching(Add(l.means, Mul(l.slopes, Exactly(way))))))
 		} else {
 			s.leave(c)
