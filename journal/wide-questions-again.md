@@ -54,7 +54,8 @@ No step has a fifth. The running totals are under half, so even free ones would 
 | **A node keeps the packed curves that it has sent,** by a hash of the records that they add up | peaks and percentiles of 90 days: 90; 81; 80 | 73; 56; 59 | turns |
 | **A record keeps the floors and peaks of its hours** | the same: 85; 72; 69; 68. Of a week on the hour: 21.5; 18.3; 18.7 | 70; 62; 69; 62. 18.9; 17.3; 17.3 | turns |
 
-The last two gain nothing for the first such question. A sent curve is found again only if the node answers for the same slices of the group. It did with three askers at once. How often it does in a storm, where shards move to the less busy replica, is not measured.
+The last two gain nothing for the first such question. A sent curve is found again only if the node answers for the same slices of the group. It did with three askers at once. In a storm shards move to the less busy replica, and we did not count how often it is found then.
+There, with a node killed, packing curves for other nodes took 1.9% of the survivors at 300 questions a second, half of it for parts of slices. It had taken 3.5% at 380. Neither run had a failure or a wrong answer.
 
 ## What failed, and wrong guesses
 
