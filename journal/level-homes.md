@@ -41,7 +41,7 @@ their files, and the next commit removes it. With running totals, 1,500 question
 | 24 | 12.1; 1.19; 42 | 12.1; 1.45; 32 |
 | 48 | 10.3, 13.3; 1.35; 47 | 12.6, 11.3; 1.51; 38 |
 
-A fifth fewer packets saved no time that could be measured, and every replica had to keep running totals. On a real network, where packets cost more, it may be worth another try.
+A fifth fewer packets saved no time that could be measured, and every replica had to keep running totals. On a real network, where packets cost more, it may be worth another try. [A better measurement](even-load.md) found a gain.
 
 ### A hot site
 
@@ -93,4 +93,4 @@ With round trips of 40, 60 and 80 ms, [a calendar step](calendar.md) of two piec
 
 A declaration still takes about six, and half as long again if the leader is in the farthest centre. Five are in its design: the inventory's barrier, and then a commit and a spread for the intent and again for the change.
 The barrier could go if the leader checked the revision that was vetted. Three would need an intent that is a lease and not an entry in Raft, on which [no wrong answer](../docs/internals/inventory.md#a-new-source-falsifies-no-answer)
-would then rest. Neither is built.
+would then rest. [The first was built later](even-load.md#declarations-across-data-centres).
