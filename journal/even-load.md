@@ -72,10 +72,10 @@ The machines' network runs through tunnels on their own cores, and their hosts t
 | now | 8.7; 8.4 | 9.1; 9.5 | 9.8; 10.2 | 11.8; 11.7 |
 | the machines' ms, with tunnels | 13.8; 13.3 | 16.5; 17.4 | 19.0; 19.6 | 24.3; 23.9 |
 | the busiest node over the mean | 1.04; 1.06 | 1.11; 1.05 | 1.09; 1.11 | 1.13; 1.12 |
-| of linear growth, as computed from the nodes' own time | | 89%; 90% | 84%; 81% | 68%; 69% |
+| of linear growth, as computed from the nodes' own time | | 89%; 90% | 84%; 79% | 67%; 69% |
 | the machines' idle time: plain; with gzip | 8%; 8% | 14%; 13% | 16%; 14% | 44%; 15% |
 
-**The network ends them first.** By the nodes' own time the cluster is about at its goals of 85, 80 and 70%. But the tunnels take 37% of a machine's work on three nodes and 51% on 48, so the true rates are far below.
+**The network ends them first.** By the nodes' own time the cluster meets its goal of 85%, and comes near those of 80 and 70. But the tunnels take 37% of a machine's work on three nodes and 51% on 48, so the true rates are far below.
 Without gzip, 48 nodes stopped at 1.2 to 1.4 GB/s and stood idle, probably since the three askers' tunnels were full. A network that costs the cores less was not to be had.
 
 ## Declarations across data centres
