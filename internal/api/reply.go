@@ -27,8 +27,6 @@ const (
 	// an answer holds memory until it is sent.
 	writeChunk   = 1 << 20
 	writeTimeout = 30 * time.Second
-	// serverBuffer is how much of a reply the HTTP server holds back by itself.
-	serverBuffer = 4 << 10
 	// statusClientGone is what the metrics call a request whose client has left.
 	statusClientGone = 499
 )
@@ -214,7 +212,7 @@ func (w *responseWriter) Write(b []byte) (written int, err error) {
 
 // send writes a piece of the reply, with few system calls if it is large.
 func (w *responseWriter) send(b []byte) (n int, err error) {
-	if w.gatherer == nil || len(b) <= serverBuffer {
+	if w.gatherer == nil || len(b) <= compressFrom {
 		return w.ResponseWriter.Write(b)
 	}
 	err = w.gatherer.Gather(func() (err error) {

@@ -60,7 +60,6 @@ type clientConn struct {
 	// head counts the bytes that have arrived ahead of the next request. It is -1 while one is served.
 	head       atomic.Int64
 	headMemory *memory.Reservation
-	out        socket.Gatherer
 
 	// Guarded by all.mu. state is nil once the connection is closed.
 	state   *list.List
@@ -77,7 +76,6 @@ func (cs *connections) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &clientConn{Conn: socket.Quiet(conn), all: cs}
-	c.out.To = c.Conn
 	c.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String())
 	c.headMemory = cs.account.Open(context.Background(), c.host)
 	var victim *clientConn
@@ -254,8 +252,6 @@ func (c *clientConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *clientConn) Write(p []byte) (int, error) { return c.out.Write(p) }
-
 // CloseWrite lets the HTTP server deliver a refusal to a client that is still sending.
 func (c *clientConn) CloseWrite() error {
 	if tcp, ok := socket.TCP(c.Conn); ok {
@@ -289,11 +285,6 @@ func underlying(conn net.Conn) *clientConn {
 		conn = conn.(interface{ NetConn() net.Conn }).NetConn() // TLS lies on top
 	}
 	return c
-}
-
-// withGathering lets the API join the head of a reply with its body, and the records of TLS.
-func withGathering(ctx context.Context, conn net.Conn) context.Context {
-	return api.WithGatherer(ctx, &underlying(conn).out)
 }
 
 // withDistance tells the API how far away a connection's client is.

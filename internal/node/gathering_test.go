@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"bytes"
-	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -38,15 +37,9 @@ func (c countingConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-func TestALargeReplyLeavesInFewWrites(t *testing.T) {
-	secured, admin := nodetest.Secured(t)
-	t.Run("TLS", func(t *testing.T) { checkWrites(t, admin.TLS, secured) })
-	t.Run("plain", func(t *testing.T) { checkWrites(t, nil) })
-}
-
-func checkWrites(t *testing.T, trust *tls.Config, options ...nodetest.Option) {
-	t.Parallel()
+func TestTheRecordsOfALargeReplyLeaveTogether(t *testing.T) {
 	var writes atomic.Int64
+	secured, admin := nodetest.Secured(t)
 	counted := func(cfg *node.Config) {
 		bind := cfg.Bind
 		cfg.Bind = func(address string) (net.Listener, error) {
@@ -57,8 +50,8 @@ func checkWrites(t *testing.T, trust *tls.Config, options ...nodetest.Option) {
 			return countingListener{l, &writes}, nil
 		}
 	}
-	address := nodetest.Start(t, 3, append(options, counted)...).URL(0) + "/v1/openapi.yaml"
-	asker := &http.Client{Transport: &http.Transport{TLSClientConfig: trust}}
+	address := nodetest.Start(t, 3, secured, counted).URL(0) + "/v1/openapi.yaml"
+	asker := &http.Client{Transport: &http.Transport{TLSClientConfig: admin.TLS}}
 	defer asker.CloseIdleConnections()
 	for range 2 { // the first also has the handshake
 		writes.Store(0)
@@ -72,9 +65,9 @@ func checkWrites(t *testing.T, trust *tls.Config, options ...nodetest.Option) {
 			t.Fatalf("got %d other bytes: %v", len(body), err)
 		}
 	}
-	// A write takes up to 128 KiB, and the end of the chunks follows when the handler has returned.
-	most := int64(len(api.OpenAPI)>>17 + 2)
-	if writes.Load() > most {
-		t.Errorf("%d bytes took %d writes, want at most %d", len(api.OpenAPI), writes.Load(), most)
+	// A write takes up to 128 KiB, and the last bytes follow when the handler has ended.
+	records, most := len(api.OpenAPI)>>14, int64(len(api.OpenAPI)>>17+2)
+	if writes.Load() > most || int64(records) <= most {
+		t.Errorf("%d full records of TLS took %d writes, want at most %d", records, writes.Load(), most)
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"container/list"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/api"
 	"github.com/lacuna-archive/lacuna/internal/base/priority"
+	"github.com/lacuna-archive/lacuna/internal/base/socket"
 	"github.com/lacuna-archive/lacuna/wire"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -108,7 +110,7 @@ func (l queuedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &queuedConn{Conn: conn, writes: rate.NewLimiter(fewWrites, fewWrites)}, nil
+	return &queuedConn{Conn: conn, writes: rate.NewLimiter(fewWrites, fewWrites), out: socket.Gatherer{To: conn}}, nil
 }
 
 // queuedConn holds a turn from its ClientHello to its first reply, which is the key exchange and the
@@ -120,6 +122,7 @@ type queuedConn struct {
 	// writes runs dry if the client makes many.
 	writes  *rate.Limiter
 	holding atomic.Pointer[handshakeQueue]
+	out     socket.Gatherer
 }
 
 func (c *queuedConn) awaitTurn(q *handshakeQueue, patient bool) bool {
@@ -159,7 +162,20 @@ func (c *queuedConn) endTurn() {
 
 func (c *queuedConn) Write(p []byte) (int, error) {
 	c.endTurn()
-	return c.Conn.Write(p)
+	return c.out.Write(p)
+}
+
+// withGathering lets the API join the records of a large reply, if a connection has TLS.
+func withGathering(ctx context.Context, conn net.Conn) context.Context {
+	secure, ok := conn.(*tls.Conn)
+	if !ok {
+		return ctx
+	}
+	queued, ok := secure.NetConn().(*queuedConn)
+	if !ok {
+		return ctx
+	}
+	return api.WithGatherer(ctx, &queued.out)
 }
 
 func (c *queuedConn) Read(p []byte) (int, error) {

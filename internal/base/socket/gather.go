@@ -11,8 +11,8 @@ import (
 // gathered is the most bytes that a [Gatherer] holds.
 const gathered = 128 << 10
 
-// Gatherer lies beneath the HTTP server, which makes a system call for a reply's first 4 KB, and beneath TLS, which makes one for each
-// 16 KB. Joining the records saves over a quarter of the time for sending, and for receiving too. It is safe for concurrent use.
+// Gatherer lies beneath TLS, which makes a system call for each 16 KB. Joining those saves over a quarter of the time for sending,
+// and for receiving too. It is safe for concurrent use.
 type Gatherer struct {
 	To io.Writer
 
