@@ -1,6 +1,6 @@
 # `over` questions, by small steps
 
-**The problem.** The `over` mix had to become 1.3 times cheaper than at 448d370c, and was 1.03 times. **That is missed: it is about 1.12 times cheaper.**
+**The problem.** The `over` mix had to become 1.3 times cheaper than at 448d370c, and was 1.03 times. **That is missed: it is 1.12 to 1.14 times cheaper.**
 No stage is large, and the running totals cannot take any of them away.
 
 Three nodes held 10,000 machines, with 60 days of one metric and 8 of the others, on a disk. They shared four cores of a Zen 5 whose host had a load of 80 to 300. Two clusters took turns at the same 3,000 questions in JSON,
@@ -17,6 +17,7 @@ a few at a time, and every answer had the same bytes. Two clusters with one prog
 | **the mix** | | **7.17** | **6.41** |
 
 That is one run, before the last of the changes below that need AVX-512. It includes other work on selections and on the text of answers.
+Three later runs had the files in memory, and started both clusters afresh. The mix took 5.75, 5.56 and 5.74 ms, against 6.53, 6.28 and 6.41. Questions about all days gained 0 to 5%.
 
 ## Why the totals do not answer
 
@@ -43,7 +44,7 @@ Gains this small show only in profiles. These are shares of the mix.
 | Hourly extremes, and pages from which a machine is absent, are poured list by list | not timed apart | | |
 | Timelines are surveyed before the fold, which pushes them out of the cache | `Irregular` took 1.1% | 0.6% | |
 
-So a processor without AVX-512 gains little. It was not measured.
+So a processor without AVX-512 gains little. With that switched off in both programs, one run took 6.98 ms against 7.28.
 
 ## What lost
 
