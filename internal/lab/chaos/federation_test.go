@@ -412,8 +412,12 @@ func (f *federation) applyLostTerms() {
 	}
 }
 
+// takenInWithin is how long a reading may lie in a substitute before it counts. A spool asks for that at least every 20 s.
+const takenInWithin = 25_000
+
 // eventually repeats a check until it passes. Only what is still on its way, or a refusal, may hold that up.
 func (f *federation) eventually(within time.Duration, check func(context.Context) error) {
+	var asideSince int64
 	for deadline := time.Now().Add(within); ; time.Sleep(8 * time.Second) {
 		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 		err := check(ctx)
@@ -422,6 +426,9 @@ func (f *federation) eventually(within time.Duration, check func(context.Context
 		switch {
 		case err == nil:
 			return
+		case errors.As(err, &b) && b.promise == allCount && (asideSince == 0 || now() < asideSince+takenInWithin):
+			asideSince = cmp.Or(asideSince, now())
+			f.log.note("not yet: %v", err)
 		case errors.As(err, &b) && b.promise != exactlyTheLost && b.promise != "a change stands" && b.promise != tidyFiles:
 			f.fail(err)
 		case time.Now().Before(deadline):
