@@ -69,6 +69,7 @@ func (f figures) at(name string, t int64) (v float64, found bool) {
 func (t trial) truth(ctx context.Context, w *exporters.World, end int64) (figures, error) {
 	engine := promql.NewEngine(promql.EngineOpts{
 		MaxSamples: math.MaxInt, Timeout: time.Hour, LookbackDelta: exporters.Hold * time.Millisecond, Parser: parser.NewParser(parser.Options{}),
+		EnableAtModifier: true,
 	})
 	query, err := engine.NewRangeQuery(ctx, w, nil, t.text, time.UnixMilli(end-t.length), time.UnixMilli(end), time.Duration(max(t.step, 1))*time.Millisecond)
 	if err != nil {
@@ -128,6 +129,9 @@ func leewayOf(expression string) leeway {
 	l := leeway{ties: strings.HasPrefix(expression, "topk") || strings.HasPrefix(expression, "bottomk"), slack: 1e-9}
 	if strings.Contains(expression, "deriv(") { // the engine's sums of 10¹¹ bytes cancel, which takes about 10⁻⁷ from each slope
 		l.slack = 1e-5
+	}
+	if strings.Contains(expression, "timestamp(") { // a last digit of the engine's times is 2 × 10⁻⁷ s, and that is left in an age
+		l.slack = 1e-6
 	}
 	return l
 }
