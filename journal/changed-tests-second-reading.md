@@ -42,3 +42,22 @@ In that story the hole does come, and stayed for the 3 s that we watched. But in
 |---|---|
 | 940063 | Agreed, by reading. The relay gets a label and is stopped at one instant, before it has opened its spool. It leaves what a relay leaves that was only stopped, but `setFlag` has dated the label already |
 | `fill-quota`, then `lose-spool` | Agreed, by reading. The operator runs `vouch --refused-at`, which says that totals need none of the refused readings. The world excuses only their labels |
+
+## The last changes
+
+Somebody who wrote none of these read them. "Fails" means that the test was run with the change taken out.
+
+| commit | change | verdict |
+|---|---|---|
+| b0e5fde3 | A pull ends once its giver has started again | Sound. Every message names its sender's life. A late one of an earlier life can end a good pull, which is tried again like any that has failed. The new test fails, with 81 ticks |
+| e141ef03 | A relay's target goes on when its replica label is its own | Sound, and only after a start with other labels of pairs. The new story fails, with a hole |
+| c6adc60d | Threads are lowered only where some are spare | Its test is stricter, and fails. A node's process behaves as before. Nodes within a test's process are no longer lowered, so only real processes exercise that |
+| ea123b1d | A test waits for the horizon before it lifts the retention | As strict. It asserts the same, and now also that the horizon moves |
+| 30ae1ba3 | A test waits for a producer's probe | Stricter: six calls of six at one node, where five would do |
+| ddba9d11 | In the world, a stream that starts in a void has no level until that ends, and a new spool's labels date from its start | Looser, in the voided time and while no program runs. Nothing was due in the one, and no flag was in force in the other |
+| ddba9d11 | The world holds a stand-in's series against its machine's truth, and its operator gives `--trust-pauses` and awaits a planned term | As strict. A stand-in still fails the run for its hole, and the operator does only what the refusals say |
+| 6f412ecb, 28af7e5b | `refused@SITE` stands for undeclared machines in the world | Looser, as the manual has it. All other labels must still fit |
+| 3f92d6f6 | The world knows a stream that has only a substitute | Looser. It excuses a refusal, and never a figure |
+| f257f41d | The benchmark's judge joins a machine's terms for `over` | As strict. It has one true value, as before, which is now the manual's |
+| b4cc6657 | The slow twin looks back from a stream that returns with its term | Stricter about honesty: it demands a tail where it had demanded none. It now has the same rule as the code, so that rule rests on the world's seed 9300860 |
+| 2ad5faf3 | The world gives a reading that has come back 25 s to count | Looser in time alone, by as long as a spool may take to ask for a take-in. Each reading is still demanded |
