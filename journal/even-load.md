@@ -42,6 +42,20 @@ The third replica stores no families for older days, and then takes up to twenty
 **Loads travel in the heartbeat's echo,** whose one byte had seven bits to spare. A field in each reply would be fresher, but says nothing of a node that is not asked, and lasting unevenness is the aim.
 In 12,000 questions on 24 nodes, one run each, the busiest did 1.17 times the mean without loads, 1.10 with their third power, and 1.11 with the sixth. The sixth is kept, since with the third a node that is busier by half kept all its shards in a founded cluster.
 
+## Together, as processes
+
+Three turns of f257f41d, with 9,000 new questions at each size, and 1,000 MiB for each node. The cost on three nodes alone differs by a third, so the shares are rough. 48 nodes were not run again on one host.
+
+| nodes | 3 | 6 | 12 | 24 |
+|---|---|---|---|---|
+| cost, ms | 6.2, 6.5, 4.9 | 6.0, 6.3, 6.1 | 6.7, 6.1, 5.7 | 7.5, 8.3, 7.7 |
+| busiest | 1.02 | 1.06, 1.04, 1.07 | 1.15, 1.09, 1.12 | 1.13, 1.13, 1.11 |
+| of linear growth | | 98, 101, 76% | 82, 100, 78% | 74, 72, 58% |
+
+One run before these changes gave 79, 69 and 60%. **The goal of 85% at 12 nodes was met in one turn of three, and that of 80% at 24 in none.**
+With the switch, three and six nodes cost the same with and without sharing their files: 5.7 against 5.9 ms, and 5.7 against 5.7. So the gain is for larger clusters.
+What is left is a small question's hop, eight or more shares where there were three, and 24 processes that empty each other's processor caches.
+
 ## What did not pay
 
 **Relieving a busy home by its told load** (61dafcd9, removed in 39e1e047) was for clusters that cannot cache all, with a slow host or a dead node. Three nodes had a core each, one was stopped for 5 ms in every 10, and 290 questions came a second.
