@@ -52,7 +52,7 @@ Three turns of f257f41d, with 9,000 new questions at each size, and 1,000 MiB fo
 | busiest | 1.02 | 1.06, 1.04, 1.07 | 1.15, 1.09, 1.12 | 1.13, 1.13, 1.11 |
 | of linear growth | | 98, 101, 76% | 82, 100, 78% | 74, 72, 58% |
 
-One run before these changes gave 79, 69 and 60%. **The goal of 85% at 12 nodes was met in one turn of three, and that of 80% at 24 in none.**
+One run before these changes gave 78, 69 and 60%. **The goal of 85% at 12 nodes was met in one turn of three, and that of 80% at 24 in none.**
 With the switch, three and six nodes cost the same with and without sharing their files: 5.7 against 5.9 ms, and 5.7 against 5.7. So the gain is for larger clusters.
 What is left is a small question's hop, eight or more shares where there were three, and 24 processes that empty each other's processor caches.
 
