@@ -95,3 +95,53 @@ Sixteen fail. None says that an acknowledged reading is gone. Only the first two
 | 9100011, 9100270, 9100770, 9100206 | A reading that was not lost is a hole |
 | 9100618 | A restored node has another `missing` |
 | 9100034 | A restore fails |
+
+### Traced
+
+Each was shortened, and its log read. Somebody who did not write them has read the changes to the world, and agrees.
+
+| seeds | cause | state |
+|---|---|---|
+| 9100482 | The relay got another sum while its machine was voided. A stream that starts in a void has no level until that ends, and the world expected 0. The list's first description, a second relay, was wrong | the world's fault |
+| 9100723 | The agent never ran with the label: it was stopped at once, and got a new spool. The world dated the label from that loss, and not from the next start | the world's fault |
+| 9100991, 9100699 | The join was right, and was answered under a stand-in's name, as the manual says. The world now holds such a series against its machine's truth | 9100699 still has its stand-in |
+| 9100067 | [A refusal kept the version](bugs/refusal-keeps-the-version.md), and then [a label went to a stand-in](bugs/labels-wait-for-room.md) | mended, as is 9100662 |
+| 9100990 | It had become **a wrong answer**: [a term after a take-in](bugs/term-after-a-take-in-passes-for-off.md) | mended; a stand-in stays |
+| 9100618 | [The order of two tails](bugs/order-of-tails-changes-missing.md) | mended |
+| 9100034 | The restore named `--trust-pauses`, which the world's operator gave only for another refusal | the world's fault |
+| 9100270 | **An acknowledged sample was dropped**, [at a restart in a scrape](bugs/restart-in-a-scrape-drops-a-handed-over-sample.md) | mended |
+| 9100770 | [A silent machine's tail](bugs/backlog-leaves-a-silent-tail.md) | mended |
+| 9100011 | The sender lost stale markers, so sums wait for `ends_after` | open, and listed |
+| 9100206 | A stream goes to `--series` as the spool is lost | open, and listed |
+| 9100279, 9100666, 9100681 | A label comes before a term that is already declared | open, and listed |
+
+Shortening misled us twice: it keeps to a promise, and drifted to another bug that breaks the same one. `-like` now keeps it to the failure's words.
+
+## Seeds from 9200001 on
+
+All ran with schedule 1 and in no order, and each batch was stopped early. The seeds of a row were fresh for its program.
+
+| seeds from | program | played | failed | wrong answers that were new |
+|---|---|---|---|---|
+| 9200001 | c3b05317 | 607 | 13 | [A restore reopened an empty term](bugs/restore-reopens-an-empty-term.md) |
+| 9300001 | with about half of the mends | 503 | 7 | [A target that returned at its own end](bugs/target-that-returns-at-its-end-passes-for-off.md) |
+| 9400001, 9500001, 9600001 | with all mends of the product | 768 | 10 | none |
+
+That is **1.3% after the mends, and 1.8% before**, with the 1,000 above. The aim of under 1% is missed, and so few failures cannot show that the rate has fallen at all.
+None of the last ten has a wrong figure or a lost reading.
+
+| of those ten | class |
+|---|---|
+| 4 | A label changes before a planned term, or beside another change, and gets a stand-in |
+| 3 | A stream goes to `--series` as the spool is lost. One scrape's sample lies in a substitute, where the stream counts in its place |
+| 2 | After a lost cluster, a refusal names a mend that the world's operator does not give: `--one-machine`, or `vouch --refused-at` for a spool that is lost |
+| 1 | The world did not know a right refusal, and now does |
+
+About 550 short lists that mixed only a producer's changes gave four failures, all of them holes or stand-ins.
+
+**Stand-ins.** We weighed two designs, and built neither.
+
+| design | why not |
+|---|---|
+| A term between two others | Every merge of a backup that has the later end must undo it. The one place that already shortens a planned term gave this batch's wrong answer |
+| Count a stand-in as a part of its machine, as a substitute is | The machine's own time is retracted there, and nothing tells the spool's retraction from an administrator's. False readings would then count in complete totals. The spool would have to record its retractions as a kind of their own first |

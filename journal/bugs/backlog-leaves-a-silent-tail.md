@@ -11,4 +11,6 @@ A relay touches them before it has a reading, and an end never moves back.
 
 **The first fix was short.** A backlog from before the new flags begins a term, which fixed the open tail's end. Such a scrape shows that the flags have reached the machine, so the tail now ends empty before that term.
 
+**What stays.** With a full spool and several queues or twins, the tail can still end late. We have not traced that: see `open/full-spool-leaves-a-silent-tail.list`.
+
 **Test.** The list of this name, and `earlier-backlog-leaves-a-silent-tail.list`.
