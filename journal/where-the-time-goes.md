@@ -89,3 +89,8 @@ The major faults are gone, and the return is no longer the worst moment: half of
 
 **What stands in the way** is still processor time: 19 ms a question on these machines, five times the limit. Whether quicker gzip and keeping within the quota gain on separate machines is not shown, since the machines changed too.
 That needs both builds in turn on one cluster.
+
+## Both programs in turn on one cluster
+
+**The question** is the one that was left: what does this version gain over 448d370c with TLS, gzip and a network, when both run on the same machines and the same merged files? One host has neither the disk nor the cores for that.
+The smallest cluster is six machines for the nodes, four that ask, and one for the sources.
