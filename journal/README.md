@@ -25,6 +25,8 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | Which wrong answers have no fix? | [two truths, one input](two-truths.md) | [an argument for each, with its second reading](two-truths); [what was fixed in expressions, rules and waits](answers-that-stand.md) |
 | When does silence mean that a machine was off? | [a pause must be true](true-pauses.md) | [after a hold is shortened](shortened-holds.md); [the first release's agent](first-agents-pauses.md) |
 | How is a site complete whose machines come and go? | [pools and rosters](pools.md) | |
+| How does OpenTelemetry come in? | [as remote write without an `up`](otlp.md) | |
+| Who should act on a wide answer? | [contacts and causes](why-an-answer-is-wide.md) | |
 | What happens where the archive cannot know? | [being told, in place of guessing](being-told.md) | [readings that wait](waiting-readings.md); [the conditions that remain](last-wrong-totals.md) |
 | How is a false reading taken back? | [one list of corrections](corrections.md) | [one view that applies them](view.md); [voids and replacements](voids.md); [testing them, and nights](voids-and-nights-tested.md) |
 | What if a machine is described late? | [a named correction](late-descriptions.md) | [a site's own past](a-sites-own-past.md) |
@@ -77,13 +79,13 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | Why has a shard no leader? | [replication without one](no-leader.md) | [conflicting writes on slow disks](rivals-on-slow-disks.md) |
 | How does a node know that its disk is no old snapshot? | [markers and receipts](old-disks.md) | [trying to break them](old-disks-tested.md); [copies of a whole cluster](copies.md) |
 | And that its process or its files were put back? | [stamps and marks](old-folders-and-processes.md) | |
-| How could it serve after a power cut that one machine does not survive? | [witnesses](witnesses.md), which are modelled and not built | |
+| How could it serve after a power cut that one machine does not survive? | [witnesses](witnesses.md), which are modelled and not built | [trusting a disk by hand](trusting-a-disk.md) |
 | Can a node start while a peer is dead? | [restarting beside one](dead-peer.md) | [with two sound replicas](sponsors.md); [with two that cannot read a file](two-unreadable-replicas.md) |
 | How does Raft bear a lost or damaged disk? | [a voter on an old or empty one](raft-recovery.md) | [damage to its file](raft-damage.md) |
 | What if a node is slow, but not dead? | [a sick node](sick-node.md) | |
 | How long does a fault hold users up? | [its slowest moments](slowest-moments.md) | [catching up](catching-up.md) |
 | How do nodes join and leave? | [moving replicas](membership.md) | [a move beside a lost disk](moves-beside-a-loss.md) |
-| How far does a cluster grow? | [cells, and 96 nodes](growth.md) | [level homes](level-homes.md); [unequal disks](unequal-disks.md); [400,000 machines, and pages](large-cases.md); [what stopped scaling at first](scaling.md) |
+| How far does a cluster grow? | [cells, and 96 nodes](growth.md) | [level homes](level-homes.md); [fewer shares, and 48 machines](even-load.md); [unequal disks](unequal-disks.md); [400,000 machines, and pages](large-cases.md); [what stopped scaling at first](scaling.md) |
 
 ## Backups and restores
 
@@ -119,11 +121,11 @@ An `over` question reduces each source over time, and then combines the sources.
 | question | start with | then |
 |---|---|---|
 | How is an `over` question scanned? | [where the bytes lie](in-place.md) | [cells by the batch](cells-by-the-batch.md); [without AVX-512](over-without-avx-512.md); [fusing its steps](sweeps-and-buckets.md). Earlier: [summaries](summaries.md); [side by side](scanning.md); [sweeping tiles](sweep.md) |
-| How is a level worked out? | [running totals](running-totals.md), [kept in files](stored-totals.md) | [questions by labels](questions-by-labels.md); [wide questions](wide-questions.md); [where the time goes](where-the-time-goes.md); [at full size](totals-at-full-size.md); [tried from outside](speed-work-from-outside.md); [the standing mix](standing-mix.md); [from the files' totals](levels-from-files.md); [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md). Earlier: [cached totals](totals.md); [their cost](level-mix.md) |
+| How is a level worked out? | [running totals](running-totals.md), [kept in files](stored-totals.md) | [questions by labels](questions-by-labels.md); [wide questions](wide-questions.md), and [again](wide-questions-again.md); [relays and terms](levels-of-relays-and-terms.md); [where the time goes](where-the-time-goes.md); [at full size](totals-at-full-size.md); [tried from outside](speed-work-from-outside.md); [the standing mix](standing-mix.md); [from the files' totals](levels-from-files.md); [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md). Earlier: [cached totals](totals.md); [their cost](level-mix.md) |
 | What can a scan leave out? | [visits to holes](regular-sources.md) | [sources that have ended](ended-sources.md) |
-| What do relays and terms cost an `over` question? | [only seams and tails leave the vector path](over-for-relays-and-terms.md) | |
-| Where does PromQL run? | [on the replicas](expressions-on-replicas.md) | [columns of floats](columns-of-floats.md); [windows that slide](sliding-windows.md); [ranges that slide](sliding-ranges.md); [selecting and decoding series](selecting-series.md); [finding a series' own site or machine](own-label-search.md) |
-| What does a question cost beside its scan? | [the floor](floor-outside-the-scan.md) | [sockets and goroutines](fixed-cost.md); [the first pass at it](answer-cost.md); [the second](serving-questions.md); [sharing barriers](shared-barriers.md). Earlier: [who writes the answer](answer-encoding.md) |
+| What do relays and terms cost an `over` question? | [only seams and tails leave the vector path](over-for-relays-and-terms.md) | [small steps for all `over` questions](over-by-small-steps.md) |
+| Where does PromQL run? | [on the replicas](expressions-on-replicas.md) | [columns of floats](columns-of-floats.md); [every kind of panel](every-kind-of-panel.md); [windows that slide](sliding-windows.md); [ranges that slide](sliding-ranges.md); [selecting and decoding series](selecting-series.md); [finding a series' own site or machine](own-label-search.md) |
+| What does a question cost beside its scan? | [the floor](floor-outside-the-scan.md) | [sockets and goroutines](fixed-cost.md); [what is left](what-a-small-question-still-costs.md); [the first pass at it](answer-cost.md); [the second](serving-questions.md); [sharing barriers](shared-barriers.md). Earlier: [who writes the answer](answer-encoding.md) |
 | What do the first and the slowest questions wait for? | [starts, and long tasks](first-and-slowest-questions.md) | |
 | What does the compiler gain from a profile? | [guided builds](guided-builds.md) | |
 
