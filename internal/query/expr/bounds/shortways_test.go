@@ -2,6 +2,7 @@ package bounds
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -110,6 +111,8 @@ func TestSlidingThroughRoundedPointsGivesWhatTheWayForAnyPointsDoes(t *testing.T
 		f, _ := WindowFunctionNamed(name)
 		plain, random, caller, slid := f, rand.New(rand.NewPCG(9, 10)), NewCaller(), 0
 		plain.slideRounded, plain.onlySlides = nil, false
+		// The plain quantile is Prometheus's, whose products Go fuses into their sum on arm64.
+		keepsItsBits := name == "deriv" || name == "quantile_over_time" && runtime.GOARCH != "arm64"
 		for round := range 200 {
 			times, inner := make([]int64, 60), make([]Point, 60)
 			for i := range inner {
@@ -142,7 +145,7 @@ func TestSlidingThroughRoundedPointsGivesWhatTheWayForAnyPointsDoes(t *testing.T
 				want := caller.Call(plain, window, share)
 				isClose := areClose(got.Lower, want.Lower) || got.least <= want.Lower && want.Lower <= got.most
 				isNoWider := got.most-got.least <= 1.25*(want.most-want.least)
-				if !areSame(got, caller.Call(f, window, share)) || !areSame(got, want) && (name == "deriv" || name == "quantile_over_time" || !isClose || !isNoWider) {
+				if !areSame(got, caller.Call(f, window, share)) || !areSame(got, want) && (keepsItsBits || !isClose || !isNoWider) {
 					t.Fatalf("%s of %v is %v, want %v", name, window.Points, got, want)
 				}
 				slid++
