@@ -12,3 +12,6 @@
 Backups and corrections are each in two places now. The nine pages have what everybody does, such as the nightly commands and retiring a dead machine, and the reference has the rest.
 
 The page of known issues still names earlier versions, since some of its bugs need data that those wrote. So do the pages on formats.
+
+**A newcomer followed it.** A model that had not seen the project went from the demo, through the Debian package, to a secure cluster with two sites, an alert, two wide totals and a restore. Every step worked.
+Ten sentences had misled it, and are mended. The worst did not say that spools can take five minutes to send again after a restore. It had no systemd, and did not open the page in a browser.

@@ -15,6 +15,8 @@
 
 A request with an unknown token can name any site that exists, and so make it look refused. It stores no text of its own, and `--why` blames the token only while no write has come since.
 
+A newcomer saw a stopped agent blamed on the link once. The site had been heard just before the reading was due, and its next write was still to come. The link is now blamed only once the site itself is overdue.
+
 **Limits.** The shares are those of the mean total over the whole range, whatever the query's `then`, `by` and step. PromQL has no `--why`. A site with one machine cannot tell its link from that machine.
 
-`TestWhyNamesEachCauseFirst` brings five causes about with real agents. The causes `backlog`, `no_hold` and `not_due` have no such test.
+`TestWhyNamesEachCauseFirst` brings five causes about with real agents. The causes `backlog` and `no_hold` have no test.

@@ -19,16 +19,16 @@ var advice = map[string]struct{ what, who, mend string }{
 	wire.CauseNoLimit: {"a source with a hole has no limit on one side, or has broken it", "the site",
 		"declare min and max with the producer's flags, or total_max for series; lacuna machines --format json shows the limits"},
 	wire.CauseToken: {"the site's token is refused", "the archive's administrator",
-		"run lacuna token create NAME --role write --site SITE, and have the site put that into its --token-file"},
-	wire.CauseLink: {"no write has come from the site since the holes began", "the site",
+		"run lacuna token create NAME --role write --site SITE, and give that to the site's agents and relay"},
+	wire.CauseLink: {"no write has come from the site for as long as these readings have been due", "the site",
 		"check its link, and that its agents or relay run; lacuna sites shows the last contact"},
 	wire.CauseSilent: {"a machine has been silent while its site was heard", "the site",
 		"start its agent or exporter; if it was off or has died, run lacuna machines close NAME or lacuna machines retire NAME --at last"},
 	wire.CauseBacklog: {"the site's producers still hold readings of that time", "the site",
 		"wait; if the backlog in lacuna sites does not shrink, that producer's log names the mend"},
 	wire.CauseGap: {"readings were due, and have not come", "the site",
-		"see the producer's log for a command or scrape that failed; if they will not come, run lacuna machines give-up NAME"},
-	wire.CauseLost: {"readings are given up or retracted", "nobody",
+		"see the producer's log for a command or scrape that failed; after a restore, wait five minutes; if they will not come, run lacuna machines give-up NAME"},
+	wire.CauseLost: {"readings are given up by their producer or by hand, or are retracted", "nobody",
 		"quote the bounds; if you have the figures elsewhere, run lacuna import --replace"},
 	wire.CauseNoHold: {"pauses count as unknown, since a hold is lacking or in doubt", "the archive's administrator", "run lacuna machines hold"},
 	wire.CauseNotDue: {"the newest readings are not due yet", "you", "end the range with --to settled"},
@@ -161,14 +161,20 @@ func (i *inquest) causeOfPast(s servedSource, end int64, usual string) string {
 
 // causeOfSilence returns the cause of a tail that has lasted since a time.
 func (i *inquest) causeOfSilence(s servedSource, since int64) string {
-	site, due := i.contacts[s.Machine.Site], since+2*max(s.Period, s.Interval, s.Hold)+dueSlack
-	switch {
+	return causeOfSilence(i.contacts[s.Machine.Site], since, 2*max(s.Period, s.Interval, s.Hold)+dueSlack, i.now)
+}
+
+// causeOfSilence judges a tail by its site's contacts, given how long a healthy source may go unheard.
+func causeOfSilence(site wire.SiteContact, since, patience, now int64) string {
+	switch due := since + patience; {
 	case site.Heard > due:
 		return wire.CauseSilent
 	case site.Refused > site.Heard:
 		return wire.CauseToken
-	case i.now < due:
+	case now < due:
 		return wire.CauseNotDue
+	case now < site.Heard+patience: // the site's next write is not due yet
+		return wire.CauseSilent
 	}
 	return wire.CauseLink
 }
