@@ -87,3 +87,9 @@ From 300 to 1,200 machines, an hour of all sites took 3.4 times the processor ti
 - Answers kept their bytes, but for the last digits of `stddev_`, `stdvar_over_time` and `predict_linear` of rounded points or of floats without digits.
 - 149 expressions were compared with 448d370c on the same data with holes, before the change for floats without digits. Of 937,000 points, 185 were narrower and 137 wider, by at most 4 × 10⁻¹⁵ of themselves.
   Those 137 are all of a `min` or `max` of those three functions, whose bound there is probably one machine's complete value with its new last digit.
+
+## The held-out panels
+
+They were asked only at the end, four times, by somebody who had not tuned. At the plain address, panels went from 1.13–1.36 before this work to 1.19–1.23, and sliding ones from 1.07–1.21 to 1.48–1.66.
+Rules stayed level with the peer, and one machine's day fell from 1.1–1.9 to 0.7–0.9. The two sets of runs had different hosts and loads, and the peer's files may have been merged differently, so only the sliding gain is larger than what those may explain.
+**So the broad set did not close the gap between tuned and held-out panels.** [The manual](../docs/performance.md#dashboards-beside-victoriametrics) has every run.

@@ -60,3 +60,16 @@ Six nodes of four cores held 40,000 machines for eight days, and were asked 2,00
 | how long the processors waited for the host, s | 347; 10; 10 | 58; 20; 18 |
 
 That is 1.4 times less processor time, where 2.5 is needed. The first pair's 1.6 comes from a crowded host. The waits meet their goals, as did those of 448d370c on a quiet host.
+
+## After the work on small questions (f257f41d)
+
+The same size and method, in turn with 448d370c, on an archive that it had loaded. The processors waited at most 3 s for the host's.
+
+| | 448d370c | f257f41d |
+|---|---|---|
+| processor ms a question | 5.31; 5.22; 4.74 | 3.95; 3.40; 3.30 |
+| p99 of a rule, ms | 18; 19; 16 | 13; 12; 11 |
+| of a panel | 44; 45; 40 | 25; 22; 21 |
+| of all sites' week | 185; 183; 159 | 101; 88; 71 |
+
+That is 1.3 to 1.5 times less, where 2.5 is needed, and no better than before this work. [What a small question still costs](what-a-small-question-still-costs.md) says why.
