@@ -113,6 +113,15 @@ var storiesOfTerms = map[string]func(*story){
 		s.Relay.Names.Alike = naming.Distinct
 		s.copy()
 	},
+	"move-while-the-relay-is-behind": func(s *story) {
+		s.scraped(node, "12345678")
+		s.relayed(map[string]string{"job": "node"}, "1234")
+		s.Site += "-new"
+		s.From = at(6)
+		s.refused("lacuna machines change")
+		s.Relay.Names.Alike = naming.Distinct
+		s.copy()
+	},
 	"move-with-a-twin-whose-values-differ": func(s *story) {
 		s.relayed(map[string]string{"job": "node"}, "1234")
 		s.scraped(node, "12945678")
