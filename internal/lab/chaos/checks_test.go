@@ -207,7 +207,9 @@ func (f *federation) checkSeries(q client.Query, inventory uint64, series *clien
 func unseenFor(a *client.Answer, s strand) (best *client.Series) {
 	most := -1
 	for i := range a.Series {
-		if n, fits := fitsUnseen(a.Series[i].Labels, s.label); fits && n > most && (a.Series[i].Unseen || isRefused(a.Series[i].Labels["machine"])) {
+		name := a.Series[i].Labels["machine"]
+		mayStandFor := a.Series[i].Unseen && !isRefused(name) || s.machine.hasSiteOfRefused(name)
+		if n, fits := fitsUnseen(a.Series[i].Labels, s.label); fits && n > most && mayStandFor {
 			best, most = &a.Series[i], n
 		}
 	}

@@ -49,6 +49,12 @@ func isUnnamed(name string) bool {
 // isRefused tells whether a machine stands for those that its site could not declare.
 func isRefused(name string) bool { return strings.HasPrefix(name, "refused@") }
 
+// hasSiteOfRefused tells whether a name stands for the refused machines of a site at which the machine has ever been.
+func (m *machine) hasSiteOfRefused(name string) bool {
+	site, is := strings.CutPrefix(name, "refused@")
+	return is && slices.Contains(m.valuesEver("site"), site)
+}
+
 func (f *federation) isRefusedForTwoNames(refusal error) bool {
 	return refusal != nil && slices.ContainsFunc(f.machines, func(m *machine) bool {
 		return (m.lostTerm || m.renamed) && strings.Contains(refusal.Error(), fmt.Sprintf("a term of machine %q lies under", m.name))
