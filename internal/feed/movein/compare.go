@@ -17,7 +17,7 @@ import (
 const compared = 16
 
 // checkNotMoved refuses to give a machine a name of its own, if the one with its name at another site has readings of the same source in
-// the same time, or a tail that a backlog may fill. It may have moved. Once it has such a name, only the very same readings say so.
+// the same time, or a hole that a backlog may fill. It may have moved. Once it has such a name, only the very same readings say so.
 func (j *job) checkNotMoved(ctx context.Context, m *machine) error {
 	if j.Relay.Names.Alike == naming.Distinct || j.Relay.Names.Names[m.given] == m.given {
 		return nil
@@ -37,7 +37,7 @@ func (j *job) checkNotMoved(ctx context.Context, m *machine) error {
 				}
 			})
 			if err == nil && !isAwaited && len(m.listed) == 0 {
-				isAwaited, err = j.hasOpenTail(ctx, kin[i], o.due, voided)
+				isAwaited, err = j.hasOpenHole(ctx, kin[i], o.due, voided)
 			}
 			if err != nil {
 				return err
@@ -47,20 +47,29 @@ func (j *job) checkNotMoved(ctx context.Context, m *machine) error {
 	if saved == 0 && !isAwaited || len(m.listed) > 0 && (alike == 0 || different > 0) {
 		return nil
 	}
-	return fmt.Errorf("%s is at the site %s here, with readings or a tail in that time, so totals could count it twice: give --site %[2]s for "+
+	return fmt.Errorf("%s is at the site %s here, with readings or a hole in that time, so totals could count it twice: give --site %[2]s for "+
 		"the time before it moved, or first move it with lacuna machines change %[1]s --site %[3]s; "+
 		"if they are two machines, give --machine-name %[1]s=%[1]s, or --alike distinct for all such",
 		m.given, m.elsewhere[len(m.elsewhere)-1].Site, j.Site)
 }
 
-// hasOpenTail tells whether readings that would count may still come for a source in a span.
-func (j *job) hasOpenTail(ctx context.Context, h *home, span model.Span, voided []model.Span) (bool, error) {
+// hasOpenHole tells whether readings that would count may still come for a source in a span.
+func (j *job) hasOpenHole(ctx context.Context, h *home, span model.Span, voided []model.Span) (bool, error) {
 	span = span.Intersect(h.span)
 	holes, err := j.holesOf(ctx, h, span)
-	return slices.ContainsFunc(holes.Tails, func(tail client.Tail) bool {
-		open := span.Intersect(model.Span{From: tail.From, To: cmp.Or(tail.To, model.MaxTime)})
-		return !tail.Retracted() && !open.Empty() && len(model.Subtract([]model.Span{open}, voided)) > 0
-	}), err
+	return mayFill(holes, span, voided), err
+}
+
+// mayFill tells whether a source has a gap or a tail in a span that is neither retracted nor voided.
+func mayFill(holes client.Report, span model.Span, voided []model.Span) bool {
+	isOpen := func(from, to int64) bool {
+		open := span.Intersect(model.Span{From: from, To: to})
+		return !open.Empty() && len(model.Subtract([]model.Span{open}, voided)) > 0
+	}
+	return slices.ContainsFunc(holes.Gaps, func(gap client.Gap) bool { return isOpen(gap.From, gap.To) }) ||
+		slices.ContainsFunc(holes.Tails, func(tail client.Tail) bool {
+			return !tail.Retracted() && isOpen(tail.From, cmp.Or(tail.To, model.MaxTime))
+		})
 }
 
 // comparison is that of a saved reading with the old archive's of the very same time, if there is one. It counts the samples that both have.
