@@ -299,3 +299,20 @@ func TestManySeriesComeInPiecesOrAreRefused(t *testing.T) {
 		t.Errorf("12 million open windows give %.200s", got)
 	}
 }
+
+// A site is a task of its own, in which its only target is the first.
+func TestAListHasTheSeriesThatTargetsOfManySitesShare(t *testing.T) {
+	t.Parallel()
+	const sites = 40
+	a := startArchive(t)
+	for i := range sites {
+		name := fmt.Sprint("head", i)
+		a.declare(t, slurm(name, fmt.Sprint("s", i), "a"))
+		a.scrapes(t, name, "a", 1, accounts(t, "atlas=60"))
+	}
+	status, body := a.post(t, "series", "match[]=slurm_up")
+	listed := strings.Count(body, `"version"`)
+	if status != http.StatusOK || listed != sites {
+		t.Errorf("%d of %d series are listed, with status %d", listed, sites, status)
+	}
+}

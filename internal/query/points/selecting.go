@@ -80,6 +80,13 @@ func (j *judged) isFirstListing(name int32, source int) bool {
 	return isFirst
 }
 
+// forgetListings is for the end of a task, since the next one numbers its sources anew.
+func (j *judged) forgetListings() {
+	for i := range j.verdicts {
+		j.verdicts[i].listedFor = 0
+	}
+}
+
 // mostKept is how many bytes of labels a term remembers.
 const mostKept = 1 << 19
 

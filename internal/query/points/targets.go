@@ -63,6 +63,9 @@ func (w *Worker) addTargets() error {
 			if k > 0 || !t.Rest() {
 				t.reset("")
 			}
+			if w.Lists() {
+				t.forgetListings()
+			}
 			t.Memory = nil
 		}
 		w.targets.fixedOf, w.targets.failures = nil, nil
