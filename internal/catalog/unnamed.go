@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -11,6 +12,11 @@ import (
 // The machine [wire.Unnamed] stands for any number of others, with any labels. That is what a target's tail hides. So for questions,
 // it has no labels, and each of its streams is a target that allows only that metric.
 // That has an id which nothing stores, so all its time is a tail.
+
+// StandsForMany tells whether a machine's name is that of a [wire.Unnamed], a [wire.RefusedMachine] or a [wire.PoolMachine].
+func StandsForMany(name string) bool {
+	return strings.HasPrefix(name, wire.Unnamed("")) || strings.HasPrefix(name, wire.RefusedMachine("")) || wire.IsPoolMachine(name)
+}
 
 // unnamedTerms returns those that have a stream or a label.
 func (s *Catalog) unnamedTerms() (terms []*Machine) {

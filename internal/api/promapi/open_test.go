@@ -3,7 +3,6 @@ package promapi_test
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -60,21 +59,4 @@ func TestOpenAnEvaluatorThatGivesNoSignPassesOverALateBreach(t *testing.T) {
 		seen += regexp.MustCompile(`"\d+"`).FindString(body)
 	}
 	knowntest.Open(t, `got ("10"){4}$`, unless(strings.Contains(seen, "60"), seen))
-}
-
-// Any number of machines may have been refused, so a count of machines has no upper bound.
-func TestOpenRefusedMachinesAreOneGroupByMachine(t *testing.T) {
-	t.Parallel()
-	a := startArchive(t)
-	a.declare(t, wire.Machine{Name: "m", Site: "ayr", Start: minuteAt(0), Streams: everyMinute("jobs")})
-	a.declare(t, wire.Machine{Name: "n", Site: "bute", Start: minuteAt(0), Streams: everyMinute("jobs")})
-	a.send(t, "m", "jobs", 0, wire.Minute, 8)
-	a.send(t, "n", "jobs", 0, wire.Minute, 8)
-	refused := &wire.Refused{Site: "ayr", By: "relay", Metrics: []string{"jobs"}, From: *minuteAt(0)}
-	_, telling := a.native.Declare(t.Context(), wire.Declaration{Machines: []wire.Machine{}, Refused: refused})
-	answer, err := a.native.Evaluate(t.Context(), wire.Expression{Expr: "count(max by (machine) (jobs))", From: *minuteAt(0), To: *minuteAt(0), Step: wire.Minute})
-	if err := cmp.Or(telling, err); err != nil {
-		t.Fatal(err)
-	}
-	knowntest.Open(t, `got \[3\]`, unless(math.IsInf(answer.Series[0].Upper[0], 1), answer.Series[0].Upper))
 }

@@ -186,6 +186,57 @@ func TestTheUnnamedMachineStandsForAnyNumberWithAnyLabels(t *testing.T) {
 	}
 }
 
+func TestAMachineThatStandsForManyIsAnyNumberOfGroups(t *testing.T) {
+	t.Parallel()
+	streams := everyMinute("jobs")
+	pool := map[string]wire.Stream{wire.PoolTarget: {Period: wire.Minute, Hold: wire.Minute, Target: &wire.Target{Profile: []wire.Rule{{Metric: "jobs"}}}}}
+	for name, many := range map[string]wire.Declaration{
+		"refused": {Machines: []wire.Machine{}, Refused: &wire.Refused{Site: "ayr", By: "relay", Metrics: []string{"jobs"}, From: *minuteAt(2)}},
+		"unnamed": {Machines: []wire.Machine{{Name: wire.Unnamed("ayr"), Site: "ayr", Start: minuteAt(2), Streams: streams}}},
+		"pool":    {Machines: []wire.Machine{{Name: wire.PoolMachine("spot", "ayr"), Site: "ayr", Start: minuteAt(2), Streams: pool}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := startArchive(t)
+			a.declareAll(t,
+				wire.Machine{Name: "m", Site: "ayr", Labels: map[string]string{"rack": "r1"}, Start: minuteAt(0), Streams: streams},
+				wire.Machine{Name: "n", Site: "bute", Start: minuteAt(0), Streams: streams},
+			)
+			a.send(t, "m", "jobs", 0, wire.Minute, 8, 8, 8, 8)
+			a.send(t, "n", "jobs", 0, wire.Minute, 8, 8, 8, 8)
+			many.Backdate = true
+			if _, err := a.native.Declare(t.Context(), many); err != nil {
+				t.Fatal(err)
+			}
+			for _, groups := range []string{
+				"max by (machine) (jobs)", "sum by (machine, site) (abs(jobs))", "stddev by (machine) (jobs)",
+				"max by (machine) (max_over_time(jobs[30s]))", "max by (machine, rack) (max_over_time(jobs[30s]))",
+				"max by (machine) (max by (machine, rack) (max_over_time(jobs[30s])))", "max_over_time(max by (machine) (jobs)[30s:])",
+				"max by (machine) (jobs) * scalar(vector(1))", "max by (machine) (jobs) + on (machine) min by (machine) (jobs)",
+				"max by (machine) (jobs) and on (machine) jobs", "max by (machine) (jobs) or min by (machine) (jobs)",
+				"max by (machine) (jobs * on (machine) group_left max by (machine) (jobs))",
+				`max by (host) (label_replace(jobs, "host", "$1", "machine", "(.*)"))`,
+			} {
+				answer, err := a.native.Evaluate(t.Context(), wire.Expression{
+					Expr: "count(" + groups + ")", From: *minuteAt(1), To: *minuteAt(3), Step: 2 * wire.Minute,
+				})
+				if err != nil || len(answer.Series) != 1 || fmt.Sprint(answer.Series[0].Lower, answer.Series[0].Upper) != "[2 2] [2 +Inf]" {
+					t.Errorf("the count of %s is %+v and %v", groups, answer, err)
+				}
+			}
+			answer, err := a.native.Evaluate(t.Context(), wire.Expression{Expr: "max by (machine) (jobs)", From: *minuteAt(3), To: *minuteAt(3), Step: wire.Minute})
+			if err != nil || len(answer.Series) != 3 {
+				t.Fatalf("got %+v and %v", answer, err)
+			}
+			for _, s := range answer.Series {
+				if isListed := len(s.Labels["machine"]) == 1; isListed != (s.Labels[wire.Unseen] == "") || isListed && (s.Lower[0] != 8 || s.Upper[0] != 8) {
+					t.Errorf("a group is %+v", s)
+				}
+			}
+		})
+	}
+}
+
 // A machine with a stream changes its rack long after the instant in question.
 func TestALaterChangeOfLabelsWidensNoPointOfALongerRange(t *testing.T) {
 	t.Parallel()

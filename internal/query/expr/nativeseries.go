@@ -53,14 +53,41 @@ func (e *evaluation) readSeriesGroups(p *plan, request query.Request, f filler) 
 			}
 			return slices.Contains(open, name)
 		})
+		if cells.Unseen && catalog.StandsForMany(cells.Labels[catalog.MachineLabel]) {
+			open = append(open, catalog.MachineLabel)
+		}
 		v[i].Labels, v[i].unseen = p.labelsOf(new(labels.ScratchBuilder), nil, cells.Labels), opening(points.Only(open...), countless)
 	})
 	if err == nil {
 		err = e.leaveToUnseen(v)
 	}
+	if err == nil {
+		v, err = e.withUnseenMachines(v, countless)
+	}
 	v = v.withoutAbsent()
 	e.noteFound(p, v)
 	return v, err
+}
+
+// withUnseenMachines moves the incomplete points of each listed group whose machine stands for many to an unseen series.
+func (e *evaluation) withUnseenMachines(v vector, most []float64) (vector, error) {
+	for _, s := range v {
+		if s.isUnseen() || !catalog.StandsForMany(s.Labels.Get(catalog.MachineLabel)) || !lacksReadings(s) {
+			continue
+		}
+		if err := e.reserve(len(v), 1, len(s.Points)); err != nil {
+			return nil, err
+		}
+		many := Series{Labels: s.Labels, Points: make([]bounds.Point, len(s.Points)), unseen: opening(points.Only(catalog.MachineLabel), most)}
+		for step, p := range s.Points {
+			if p.Missing > 0 && p.Presence != bounds.Absent {
+				p.Presence = bounds.Possible
+				many.Points[step], s.Points[step] = p, bounds.Point{}
+			}
+		}
+		v = append(v, many)
+	}
+	return v, nil
 }
 
 // leaveToUnseen drops the points of listed groups that an unseen series has too. Whether such a group is listed depends on the range.

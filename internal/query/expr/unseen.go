@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -20,6 +21,7 @@ import (
 // unseen makes a series stand for many, which holes may hide. They have its labels, and any values for the open ones.
 // Its points are never certain.
 type unseen struct {
+	// open may have the machine's label although the series has a value for it: see [catalog.StandsForMany].
 	open points.Names
 	// most says, for each instant, how many they can be.
 	most []float64
@@ -79,6 +81,16 @@ func (s Series) open() points.Names {
 		return points.Names{}
 	}
 	return s.unseen.open
+}
+
+// free returns the open labels in which a series may agree with any other. A machine that stands for many keeps those
+// apart from all that are listed under other names.
+func (s Series) free() points.Names {
+	open := s.open()
+	if open.Has(catalog.MachineLabel) && s.Labels.Has(catalog.MachineLabel) {
+		return open.Without(catalog.MachineLabel)
+	}
+	return open
 }
 
 // most returns how many series one stands for at a step.
@@ -172,7 +184,7 @@ func besidesAll(hidden vector) map[string][]bool {
 // meets tells whether two series may agree in some labels.
 func meets(a, b Series, in points.Names) bool {
 	allows := func(a, b Series) bool {
-		all, open := true, b.open()
+		all, open := true, b.free()
 		a.Labels.Range(func(l labels.Label) {
 			all = all && (!in.Has(l.Name) || open.Has(l.Name) || b.Labels.Get(l.Name) == l.Value)
 		})
@@ -193,7 +205,7 @@ func (e *evaluation) meeting(v, others vector, in points.Names) ([][]int, error)
 	}
 	fixed, last := in, points.Names{}
 	for _, s := range slices.Concat(v, others) {
-		if open := s.open(); s.isUnseen() && (open.AllBut != last.AllBut || !slices.Equal(open.Listed, last.Listed)) {
+		if open := s.free(); s.isUnseen() && (open.AllBut != last.AllBut || !slices.Equal(open.Listed, last.Listed)) {
 			fixed, last = fixed.And(open.Others()), open
 		}
 	}

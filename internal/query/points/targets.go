@@ -449,7 +449,9 @@ func (w *Worker) setUnseenKey(metric string) {
 	}
 	open := Names{AllBut: true}
 	for _, l := range w.labels {
-		open.Listed = append(open.Listed, l.Name)
+		if l.Name != catalog.MachineLabel || !catalog.StandsForMany(l.Value) {
+			open.Listed = append(open.Listed, l.Name)
+		}
 	}
 	w.key = appendKey(w.key[:0], w.labels, w.By, open.And(w.By))
 }
