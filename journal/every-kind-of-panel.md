@@ -92,4 +92,5 @@ From 300 to 1,200 machines, an hour of all sites took 3.4 times the processor ti
 
 They were asked only at the end, four times, by somebody who had not tuned. At the plain address, panels went from 1.13–1.36 before this work to 1.19–1.23, and sliding ones from 1.07–1.21 to 1.48–1.66.
 Rules stayed level with the peer, and one machine's day fell from 1.1–1.9 to 0.7–0.9. The two sets of runs had different hosts and loads, and the peer's files may have been merged differently, so only the sliding gain is larger than what those may explain.
+The look-ups were timed while [lists of series could be too short](bugs/list-of-series-omits-sites.md).
 **So the broad set did not close the gap between tuned and held-out panels.** [The manual](../docs/performance.md#dashboards-beside-victoriametrics) has every run.

@@ -145,3 +145,18 @@ About 550 short lists that mixed only a producer's changes gave four failures, a
 |---|---|
 | A term between two others | Every merge of a backup that has the later end must undo it. The one place that already shortens a planned term gave this batch's wrong answer |
 | Count a stand-in as a part of its machine, as a substitute is | The machine's own time is retracted there, and nothing tells the spool's retraction from an administrator's. False readings would then count in complete totals. The spool would have to record its retractions as a kind of their own first |
+
+## Seeds 9700001 to 9701000, at e2d6d9ab
+
+**Sixteen fail, so the aim of under 1% is missed.** None says that an acknowledged reading is gone. The six that broke a promise about figures or names were traced.
+
+| seeds | cause | state |
+|---|---|---|
+| 9700986 | **A double count:** [a copy beside a moved machine's backlog](bugs/copy-doubles-a-moved-machines-backlog.md) | mended |
+| 9700698 | The answer itself followed the manual. But it showed **a wrong bound:** a count by machine took `refused@SITE` for one machine | mended |
+| 9700550 | `in_tail` grew at a take-in, while `missing` fell and the bounds held | open, and listed |
+| 9700398 | A restore renamed a machine, which is a tail until it is retired | open, and listed |
+| 9700354 | The world held a group against another site's stand-in | the world's fault, and mended. A second reader agrees |
+| 9700103 | The world's operator vouched that refused readings are lost, and the world still demanded them | the world's fault, by one reader's judgement. It still fails |
+| 9700619, 9700753, 9700786, 9700840, 9700849, 9700891, 9700975 | By their failures alone, a term went to a stand-in | not traced |
+| 9700078, 9700230, 9700918 | By their failures alone, a hole where nothing was lost | not traced |

@@ -93,4 +93,25 @@ That needs both builds in turn on one cluster.
 ## Both programs in turn on one cluster
 
 **The question** is the one that was left: what does this version gain over 448d370c with TLS, gzip and a network, when both run on the same machines and the same merged files? One host has neither the disk nor the cores for that.
-The smallest cluster is six machines for the nodes, four that ask, and one for the sources.
+The smallest cluster is six machines for the nodes, five that ask, and one for the sources.
+
+448d370c loaded the archive and merged it for two minutes, down to 3,700 to 6,600 parts a node. The newer program stored its totals in a copy within 80 s, and ran on 3,300 to 4,000. The method is otherwise the one above, and the runs are in their order.
+No answer was wrong. The hosts took up to 2.5 cores from single nodes.
+
+| | de93f685, 750 a second | 448d370c, 750 | de93f685, 1,125 | 448d370c, 750 | de93f685, 750 |
+|---|---|---|---|---|---|
+| cores in use by all nodes | 14.1 | 19.7 | 18.1 | 19.6 | 14.5 |
+| cores that the hosts took | 5.6 | 3.7 | 4.1 | 4.1 | 4.6 |
+| requests that failed | 0 | 6,329 of 11,256 wide ones | 1, at four askers of five | 6,464 of 11,168 wide ones | 2,174, all at one asker |
+| a small question, ms: the typical one; the slowest 1% | 28; 806 | 24; 130 | 32; 263 | 30; 152 | 32; ∞ |
+| the same 1% without the slowest asker | 167 to 186 | | | | 123 to 234 |
+| every site's week, on the hour | 179; 1,727 | ∞ | 467; 4,691 | ∞ | 184; ∞ |
+| a live reading, saved and visible | 48; 283 | 47; 274 | 61; 287 | 48; 510 | 38; 210 |
+
+**448d370c fails over half of its wide questions at 750 a second, with all cores full. The newer program uses seven tenths of those cores, and came near 1,125. It misses the 1,750 that is needed, and every goal for waits.**
+
+In each of its three runs, one asker of five fared far worse than the others. One waited up to 3 s, one was killed while it checked its answers, and one timed out on a fifth of its requests, of all classes, while the other four had no failure.
+That points to those machines or their tunnels. But we did not measure them, and 448d370c's runs had no such asker, perhaps because they carried half of the bytes. So it is not shown that the nodes are blameless.
+
+In a profile of a survivor, adding up is 41% of the time, text and its way to the socket 17%, and the collector 3.5%. System calls, at 8%, are the largest single function.
+A question takes 19 ms here with the storm's writes, which is still five times the limit.
