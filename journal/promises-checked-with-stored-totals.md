@@ -2,7 +2,7 @@
 
 Somebody who wrote none of the code recorded what clients sent and got back at 97d88382, while real nodes failed under load. **No answer had a wrong figure, and no saved reading was lost.**
 Four of the ten loads [failed at first](#what-failed-at-first). We put each down to our scripts, changed those, and ran the same seed again, which passed. [A second reader](#a-second-reading) found two of those changes less strict, and **one stall of a relay is still unexplained.** The table is of the first run, except for pools.
-All ten loads [passed at the first try at 014b3d6f](#again-at-014b3d6f). Later commits are not covered.
+All ten loads [passed at the first try at 014b3d6f](#again-at-014b3d6f). [The last check](promises-checked-last.md) covers later commits, and has found two causes of such a stall.
 
 ## Method
 

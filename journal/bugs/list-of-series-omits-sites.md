@@ -1,6 +1,6 @@
 # A list of series left out whole sites
 
-**Found by** the last check of the promises. `/api/v1/series` gave 60 series, and a twin cluster 61. The twin had the fault too, so only 4 of 253 look-ups differed.
+**Found by** [the last check of the promises](../promises-checked-last.md). `/api/v1/series` gave 60 series, and a twin cluster 61. The twin had the fault too, so only 4 of 253 look-ups differed.
 
 **Showed as** a list without some targets' series, and without a warning. Of 40 sites with one exporter each, one to three were listed. No figure was affected, and no release had the fault.
 
