@@ -159,7 +159,7 @@ A storm is the backlog of many sites that reconnect at once.
 
 | question | start with | then |
 |---|---|---|
-| How are the promises checked on real processes? | [from the outside](fault-tests.md) | [on separate machines](promises-checked.md); [on format 3](promises-checked-on-format-3.md); [on mapped reads and series](speed-work-checked.md); [on the fourth version](promises-checked-on-the-fourth.md); [with stored totals and pools](promises-checked-with-stored-totals.md); [which tests were changed since](changed-tests-checked.md) |
+| How are the promises checked on real processes? | [from the outside](fault-tests.md) | [the last check](promises-checked-last.md); [on separate machines](promises-checked.md); [on format 3](promises-checked-on-format-3.md); [on mapped reads and series](speed-work-checked.md); [on the fourth version](promises-checked-on-the-fourth.md); [with stored totals and pools](promises-checked-with-stored-totals.md); [which tests were changed since](changed-tests-checked.md) |
 | How are rare orders of events found? | [one seeded world](seeded-world.md) | [fresh seeds after the fixes](fresh-seeds-after-the-fixes.md); [repeating one exactly](repeatable-worlds.md); [what thousands found](rare-worlds.md); [making it able to fail](a-world-that-can-fail.md); [what fresh seeds then found](what-fresh-seeds-found.md); [their holes and stand-ins](fresh-seeds-with-holes.md); [with day files](world-and-day-files.md); [the replicas alone](simulation.md); [whole nodes](whole-nodes.md) |
 | Is the manual true? | [its procedures as tests](procedures-as-tests.md) | [its caveats, against the promises](promises-audited.md) |
 | What bugs were found, and how were they mended? | [their causes](bug-causes.md) | the mending, in order: [first](mending-the-second-version.md), [second](mending-the-rest.md), [third](mending-what-was-left.md), [last](mending-the-last.md); [what the fixes cost](cost-of-the-fixes.md) |

@@ -60,5 +60,8 @@ Somebody who wrote none of these read them. "Fails" means that the test was run 
 | 3f92d6f6 | The world knows a stream that has only a substitute | Looser. It excuses a refusal, and never a figure |
 | f257f41d | The benchmark's judge joins a machine's terms for `over` | As strict. It has one true value, as before, which is now the manual's |
 | b4cc6657 | The slow twin looks back from a stream that returns with its term | Stricter about honesty: it demands a tail where it had demanded none. It now has the same rule as the code, so that rule rests on the world's seed 9300860 |
+| 62a660e6 | A test of abandoned requests declares through another node, and waits for their count | As strict: exactly one for each route |
+| e2d6d9ab | On arm64, a sliding quantile need not have the last bit of Prometheus's | As strict on amd64. On arm64 the reference fuses a product |
+| 56aba19a | In the world, `refused@SITE` stands only for machines of its site | As strict. Other groups must still be answered |
 | 2ad5faf3 | The world gives a reading that has come back 25 s to count | Looser in time alone, by as long as a spool may take to ask for a take-in. Each reading is still demanded |
 | e2d6d9ab | On arm64, a sliding quantile need not have the bits of Prometheus's | As strict on amd64. On arm64 it must still be close, and no wider |
