@@ -2,10 +2,34 @@
 
 **The question.** [Running totals](running-totals.md) were tuned on archives that fit in memory. Do they carry the storm with 26 billion readings, where each node has 8 GiB for itself and 14 GB of files?
 
-**Not yet.** A level question costs 1.7 to 1.9 times less than at 448d370c, where 2.5 is needed. The storm held at 900 questions a second, and failed at 1,400. No answer was wrong.
+**Barely.** A level question costs 1.8 to 2.7 times less than at 448d370c, where 2.5 is needed in every run. The storm held at 1,400 questions a second in one run, and failed in another on a crowded host. No answer was wrong.
 
 Three nodes of four cores held 20,000 machines for 90 days, on an AMD EPYC with 32 cores that ran nothing else. Both programs were guided builds, and took turns at `bench full --mix levels --steps costs`, with the same questions in each pair.
 Only the new one also went through the storm. The host had other tenants: "waited" is how long the machine's processors waited for the host's.
+
+## After the second pass at each class (de93f685)
+
+This has the work on [wide questions](wide-questions-again.md), [labels](questions-by-labels.md), [small ones](what-a-small-question-still-costs.md) and [`over`](over-by-small-steps.md). The compiler's profile was not renewed for it.
+
+| processor ms | 448d370c | de93f685 |
+|---|---|---|
+| **the level mix** | 11.9; 13.9; 15.0 | 6.21; 7.86; 5.64 |
+| small | 1.71; 1.51; 1.60 | 1.07; 1.58; 1.12 |
+| a site's week | 3.1; 3.2; 4.5 | 2.9; 3.5; 3.8 |
+| every site's week, on the hour | 42; 46; 49 | 19; 22; 16 |
+| the same at an offset | 41; 53; 47 | 25; 28; 21 |
+| by labels | 31; 53; 32 | 20; 26; 16 |
+| 90 days | 108; 144; 141 | 40; 29; 51 |
+| the first questions over later ones, with the file cache | 1.1; 1.2; 1.1 | 1.7; 1.7; 1.6 |
+| the same without | 2.6; 1.7; 1.8 | 1.4; 1.7; 2.5 |
+| **the `over` mix** | 16.7; 18.0; 17.8 | 18.6; 19.1; 18.1 |
+| waited, s | 0; 0; 2 | 3; 993; 2 |
+
+The storms are in [the manual](../docs/performance.md#the-headline-run). In the one that failed, the host kept the processors waiting for 993 s, and questions of every class failed.
+
+**The gains of 12 to 28% that each class showed on smaller archives cannot be seen here with any certainty.** The ratio to 448d370c rose from 1.7–1.9 to 1.8–2.7, but that program's own runs differ by a quarter.
+**`over` questions cost 2 to 11% more than at 448d370c,** though they cost 12% less on 10,000 machines. We did not find out why. The totals take file cache that those questions need, which is only a guess.
+Questions by labels are 1.5, 2.0 and 2.0 times cheaper, so the condition for a larger disk is still not met in every run.
 
 ## Kept in files, and by family (1df25fa3)
 
