@@ -160,3 +160,15 @@ About 550 short lists that mixed only a producer's changes gave four failures, a
 | 9700103 | The world's operator vouched that refused readings are lost, and the world still demanded them | the world's fault, by one reader's judgement. It still fails |
 | 9700619, 9700753, 9700786, 9700840, 9700849, 9700891, 9700975 | By their failures alone, a term went to a stand-in | not traced |
 | 9700078, 9700230, 9700918 | By their failures alone, a hole where nothing was lost | not traced |
+
+## Seeds 9800001 to 9800400, on the final code (e5e9563e)
+
+Five fail. The two about figures fail before the last mends too.
+
+| seed | cause | state |
+|---|---|---|
+| 9800318 | **A wrong answer:** an agent connects between the restores of two backups, and time that its spool has dropped counts as retired | open, as `later-backup-retires-a-returned-machine.list` |
+| 9800266 | The world holds a group without readings against `refused@SITE` | the world's fault, by one reader's judgement. It still fails |
+| 9800135, 9800147, 9800399 | A hole, a stand-in, and a command for a machine that is not declared | not traced |
+
+So each thousand seeds still finds two or three wrong answers that are new, all of which take several faults or changes at once. There are surely more.

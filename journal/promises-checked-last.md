@@ -2,7 +2,9 @@
 
 Somebody who wrote none of the features recorded what clients sent and got back, while real nodes failed under load. **No saved reading was lost, and no answer had a wrong figure.**
 The first run, at 94ea62a0, found [a list of series that left out whole sites](bugs/list-of-series-omits-sites.md). The table is of a second run with the same seed, 9417, after that fix.
-That program is 1b984185 without b4766189, which changes only `lacuna copy`. Later commits are not covered.
+That program is 1b984185 without b4766189, which changes only `lacuna copy`.
+
+**The same ten loads ran once more on the final code** (e5e9563e), with seed 5521, and found no violation. One load still counts as failed: of its 15 kinds of planted error, "take a gap for zeros" had only one line to go into, and was not caught there. We did not find out why, or run it again.
 
 ## Method
 
