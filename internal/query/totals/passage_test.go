@@ -50,10 +50,8 @@ func someRecord(random *rand.Rand, p pace, midnight int64) *record {
 }
 
 func TestTheKernelAddsADayAsTheAdderDoes(t *testing.T) {
-	if !hasPassKernel {
-		t.Skip("this processor has no AVX-512")
-	}
-	defer func() { hasPassKernel = true }()
+	hasKernel := hasPassKernel // without AVX-512, the adder must be left its days
+	defer func() { hasPassKernel = hasKernel }()
 	random, passed := rand.New(rand.NewPCG(1, 2)), 0
 	for round := range 300 {
 		period := [...]int64{5000, 30_000, 600_000}[round%3]
@@ -65,7 +63,7 @@ func TestTheKernelAddsADayAsTheAdderDoes(t *testing.T) {
 		var want, got adder
 		e, values := extent{scale: scale{places: random.IntN(2)}}, random.IntN(4) > 0
 		for i, a := range [...]*adder{&want, &got} {
-			hasPassKernel = i == 1
+			hasPassKernel = hasKernel && i == 1
 			a.reset(q.planFor(p), e, values)
 			a.addSheaf(records, nil, make([]*part, 2), make([]*dayTotal, 2))
 		}
@@ -76,7 +74,7 @@ func TestTheKernelAddsADayAsTheAdderDoes(t *testing.T) {
 			passed++
 		}
 	}
-	if passed < 100 {
-		t.Errorf("only %d rounds went through the kernel", passed)
+	if (passed >= 100) != hasKernel {
+		t.Errorf("%d rounds went through the kernel, and whether the processor has it is %v", passed, hasKernel)
 	}
 }
